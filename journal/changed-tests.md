@@ -542,18 +542,18 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `mornings` in `nights.rs` and `a_forced_warrant_takes_the_fewest_voters_…` force the warrant where those away could confirm a round. So do the visitor's unit tests. In `unanchored.rs` the newcomer beside one voter of three waits ("Let no warrant leave out enough voters to confirm") | Together they demanded [WRONG 49](bugs/wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | **Weaker on going on.** The same faults and seeds, and nothing saved may be given up. New tests hold the unforced numbers | |
 | The model in `reading.rs` need not confirm beside a lock among two voters, and its planted fault `TrustsRestartedVoters` is played with a steward (the same commit and its sequel) | Both of two must now confirm, and without a steward every set has one to spare | The same property, with warrants and two planted faults more | |
 | `test_three_peers_train_a_batchnorm_network_…` compares the first layer's means in units of each column's spread | It failed on a mean of 0.85 that was 0.00015 off, of values near 10,000, which `float32` holds to 0.001 | The same tolerances: tighter for the four small columns, and looser for the four large | |
-| `forgeries_from_a_rostered_peer_are_refused...` plays five times its seeds (Forge with five times the seeds) | Yes: it demands that some forgery spoils a receipt, and with the new fields none of its twelve seeds did. Sixty give 22 | Yes: the same seeds and assertions, and more seeds | Not reviewed |
-| `test_an_update_is_the_mean_weighted...` allows batches that missed their epoch (Have a guest say that the voters wait) | Yes: it was written beside the change that counts those as dropped. It is newer than 5a969e5 | Any other reason still fails it | Not reviewed |
-| `a_peer_whose_link_cannot_carry_an_update…` sets `datagrams: None`; the two tests of `lab_run/hosts.rs` begin their search for ports by their process id; `upnp_forwards` and `forget_after` cover UDP (Carry connections over QUIC) | The first slows only TCP, which QUIC would go round. The second pair took the same ports when they started together | Yes: the same cases and assertions. The UPnP tests now also demand as many UDP forwards as TCP ones | Not reviewed |
+| `forgeries_from_a_rostered_peer_are_refused...` plays five times its seeds (Forge with five times the seeds) | Yes: it demands that some forgery spoils a receipt, and with the new fields none of its twelve seeds did. Sixty give 22 | Yes: the same seeds and assertions, and more seeds | As strict. Each seed must still cost only time, and only the demand for coverage is easier |
+| `test_an_update_is_the_mean_weighted...` allows batches that missed their epoch (Have a guest say that the voters wait) | Yes: it was written beside the change that counts those as dropped. It is newer than 5a969e5 | Any other reason still fails it | Sound. A late batch may rightly be left out, and the mean is checked as before |
+| `a_peer_whose_link_cannot_carry_an_update…` sets `datagrams: None`; the two tests of `lab_run/hosts.rs` begin their search for ports by their process id; `upnp_forwards` and `forget_after` cover UDP (Carry connections over QUIC) | The first slows only TCP, which QUIC would go round. The second pair took the same ports when they started together | Yes: the same cases and assertions. The UPnP tests now also demand as many UDP forwards as TCP ones | Sound. But the first now says nothing of QUIC, which is the default |
 | `noise_stays_in_its_block_and_zero_blocks_stay_zero` allows 30 in place of 10 for codecs below one bit | It runs over every codec, and the new ones add up to 8.6 times a block's own variance | The same 10 for every older codec. Noise from the loud block would be 1e20 | |
 | The simulator's audit compares an update's divisor with its weight, where it used its samples | A noisy format lowers a contribution's weight | The same wherever no format is named, and otherwise exact to half a sample | |
 | In `test_cards.py`, `…a_new_state_would_overwrite…` and `…while_the_loop_is_elsewhere` hand in a whole epoch's rows in one step. The first also moves a parameter, and holds the sum back until the load | After a stall the node cuts early (seen: 49 of 64 rows), and the tests then waited for an epoch that needed their own top-up. The first also never loaded, as its gradients were all zero | The same assertions. Without the comparison before a load, the first now fails 4 times of 4, and passed before | |
-| `peers_that_dial_each_other_at_once_lose_nothing_and_keep_the_order` (Give messages a stream of their own) | It demanded one order for messages and chunks, which is no longer promised | **Weaker by the new contract, and no more:** a message may pass earlier chunks. Every other order, and that each arrives once, is still demanded | Not reviewed |
+| `peers_that_dial_each_other_at_once_lose_nothing_and_keep_the_order` (Give messages a stream of their own) | It demanded one order for messages and chunks, which is no longer promised | **Weaker by the new contract, and no more:** a message may pass earlier chunks. Every other order, and that each arrives once, is still demanded | Sound: only a message may pass, and only chunks |
 | The checker lets a backed update be left though a signer ran, if no copy of it was left anywhere (`check/backing.rs`) | In seed 10000136 all three peers that had the update came back on older states. The fourth had signed while it was still fetching it, as promise 7 allows | The same seeds. It still blames if a running peer has the update, or a voter's disk has it, or there was a blackout | |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up`, an expected failure for LATE 8, allows a late save | That is LATE 16, which has its own expected failure on the same swarm. It now came first | The same seeds, and any other violation still fails it | |
-| Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | Not reviewed |
-| `Browser` moved from `volunteer/dashboard.rs` to `volunteer/browser.rs`, and takes its script as an argument | Two new tests use it | The same script and assertions | Not reviewed |
-| `Hosts::play` in `hosts.rs` waits until every thread of the killed peers has ended | It waited only for the first. Under load, 2 of 16 runs then restarted a peer whose folder was still locked, which no power cut can do | The same faults and assertions | Not reviewed |
+| Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | **Weaker.** The old tests were not wrong. Now only the loss gate bounds what the codes cost under the default settings |
+| `Browser` moved from `volunteer/dashboard.rs` to `volunteer/browser.rs`, and takes its script as an argument | Two new tests use it | The same script and assertions | As strict |
+| `Hosts::play` in `hosts.rs` waits until every thread of the killed peers has ended | It waited only for the first. Under load, 2 of 16 runs then restarted a peer whose folder was still locked, which no power cut can do | The same faults and assertions | As strict. The old wait was wrong |
 | In outside/, `recovered-by-warrant` and `shifts-with-a-warrant` recover seven of twelve, not five (73e05f54) | Since WRONG 49, `recover` refuses five | The same checks. The second also demands the refusal of five and of six | Read once, with no objection |
 | Under Muon, outside's `updates_are_the_mean…` checks only that whole, sound batches count (73e05f54) | A coded step cannot be recomputed | The same under SGD. Under Muon a partial mean would pass | Read once, with no objection |
 | That check lets a NaN batch of weight 0 count (b778ebdc), which was changed after it failed | docs/python.md says that such a batch's rows count | The mean must still be exact | Read once, with no objection |
@@ -566,3 +566,12 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | The checker takes a seal's amended target and checkpoint interval in place of the first ones (`check/seals.rs`, `check/convergence.rs`) | Amendments change them | The same in every run without one. The simulator's audit works the amended target out by itself, and now binds each step's rates and clipping too | Not reviewed |
 | `restarted_peers_answer_within_a_minute_of_their_only_servers_return`, which is expected to fail, searches 100 seeds in place of 20 | LATE 47 showed in only seeds 4 and 8 (61 and 63 s), so a few more control messages hid it (57 s at worst) | Stricter: the same faults and limit, on the same seeds and more | Not reviewed |
 | `with_the_defaults_a_codes_error_does_not_pile_up` is new. It has the bound of `what_a_code_leaves_out_is_sent_later`, which left the defaults in a1000536, and 300 steps for 100 | No: it had failed at 0.0604 against 0.06 | Not quite. The code's lag counts for a third as much, and what is never sent counts in full | Not reviewed |
+| `two-organiser-folders` cuts eight peers into four and four, and demands both refusals by their reasons | With five and seven, the first warrant is refused since WRONG 49. With seven and five (73e05f54), the second was refused for its number alone | Stricter: either half is enough for a warrant, and the old case did not read the refusals | Stricter |
+| `steward-restored-after-a-warrant` gets its warrant with `--force`, and demands that it is one | `recover` no longer signs for one of three, so the case was stuck before its fault | The same faults and checks as when it found LOST 29 | As strict. It records no early recovery, so `--force` excuses no loss |
+| `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | **Weaker in `torch-storm`.** The old margin was within chance, but the check had also found a real slowness of `step()`. The new one passed a peer none of whose batches counted. Tightened: with no sound peer, each must reach half the share of its own kind. One thread is a lighter workload, so no case would notice that slowness coming back |
+| Three unit tests of `dropouts.rs` count three setbacks in one round where they counted two dropouts in 20 s, and five for few owners in any run | [The rule changed](uneven-swarms.md#churn) | They pin the new rule as closely. No test of a swarm changed | Sound: the rule changed, and both sides of each threshold are pinned |
+| The simulator ends a leaving peer after 8 s if its state takes longer than that to write (over 2.4 GB), and no longer halts at 30 s | `swarmstep join` does so, and the peer loses that write | For smaller states it halts as before. For larger ones it cannot see a protocol that never stops | The old halt was wrong for a peer that is writing. **Weaker than it need be:** over 2.4 GB it also ends a peer that writes nothing. No fuzzed swarm is that large |
+| The checker takes a seal's amended target and checkpoint interval in place of the first ones (`check/seals.rs`, `check/convergence.rs`) | Amendments change them | The same in every run without one. The simulator's audit works the amended target out by itself, and now binds each step's rates and clipping too | As strict without amendments. With them the checker believes the seal, and the audit shares `Settings::under` with the protocol. The check from outside shares neither |
+| `restarted_peers_answer_within_a_minute_of_their_only_servers_return`, which is expected to fail, searches 100 seeds in place of 20 | LATE 47 showed in only seeds 4 and 8 (61 and 63 s), so a few more control messages hid it (57 s at worst) | Stricter: the same faults and limit, on the same seeds and more | Sound. An expected failure only shows that its bug is still open |
+| `each_matrix_of_gpt2_and_of_llama_is_a_shard` expects a head's rate of 43 over its width, and `test_the_optimizers_step_as_the_rust_defaults_do` a first beta of 0.9 (ee0e2bdf) | The defaults changed from 64 and 0.8 | The same assertions | Had no row. As strict |
+| `--optimizer muon` in outside/, and a test of `auto`, have `factored` in place of `fitted`. `noise_stays_in_its_block…` allows 30 for factored formats below one bit. `test_both_optimizers_learn…` tries factors in place of whitening (51ab958c) | The default changed, and whitening is gone | The same limits for every older codec | Had no row. As strict. But the usual ledger is too small to get any factor, so `dense-storm` was added, which also plays `fitted` |

@@ -1,10 +1,11 @@
 """Cases for those who compute a step: the owners, who under Muon keep the optimizer's state, and PyTorch's loops."""
 
+import itertools
 import time
 from collections.abc import Callable
 
 from .client import Workload
-from .hard_cases import begin
+from .hard_cases import at_home, begin
 from .history_cases import reunite
 from .swarm import Stuck, Swarm
 
@@ -19,6 +20,23 @@ def owners(swarm: Swarm) -> list[int]:
     return sorted({peers[it] for it in newest["owners"] if it in peers})
 
 
+def strike(swarm: Swarm, fault: str, struck: list[int]) -> None:
+    swarm.record.write("strike", fault=fault, peers=struck)
+    if fault == "pause":
+        swarm.pause(struck)
+        swarm.hold(swarm.chance.uniform(2, 12))
+        swarm.wake(struck)
+    elif fault == "cut":
+        swarm.cut(struck)
+        swarm.hold(swarm.chance.uniform(5, 30))
+        swarm.cut()
+    else:
+        swarm.kill(struck)
+        if fault in ("old", "empty"):
+            swarm.replace_disk(struck[0], old=fault == "old")
+        swarm.start(struck)
+
+
 def strike_owners(swarm: Swarm) -> None:
     """Each kind of fault in turn. A disk is replaced only once a checkpoint has been saved since the last."""
     for peer in swarm.peers:
@@ -31,22 +49,8 @@ def strike_owners(swarm: Swarm) -> None:
         if not found or (loses_disk and swarm.saved() <= safe_from):
             continue
         struck = chance.sample(found, 1 if loses_disk else chance.randint(1, min(3, len(found))))
-        swarm.record.write("strike", fault=fault, peers=struck)
-        strikes += 1
-        if fault == "pause":
-            swarm.pause(struck)
-            swarm.hold(chance.uniform(2, 12))
-            swarm.wake(struck)
-        elif fault == "cut":
-            swarm.cut(struck)
-            swarm.hold(chance.uniform(5, 30))
-            swarm.cut()
-        else:
-            swarm.kill(struck)
-            if loses_disk:
-                safe_from = swarm.epoch()
-                swarm.replace_disk(struck[0], old=fault == "old")
-            swarm.start(struck)
+        strike(swarm, fault, struck)
+        strikes, safe_from = strikes + 1, swarm.epoch() if loses_disk else safe_from
     if strikes < len(FAULTS):
         raise Stuck(f"only {strikes} faults struck an owner, so the case has not tested each kind")
     reunite(swarm)
@@ -77,8 +81,80 @@ def torch_nan_batches(swarm: Swarm) -> None:
     swarm.expect_notice([1], "its batches that are not finite", r"finite|\bnan\b")
 
 
+def punched_storm(swarm: Swarm) -> None:
+    """The three dialable peers have thin uplinks, so the seven others punch holes. Faults strike those in turn."""
+    swarm.workloads = {it: Workload(batch_s=0.3) for it in range(10)}
+    is_muon = swarm.optimizer == "muon"
+    peers = swarm.create(10, target=400, height=512 if is_muon else 64, staleness=swarm.seed % 2, named=3, every=3)
+    homes, chance = peers[3:], swarm.chance
+    at_home(swarm, homes)
+    for peer in peers:
+        swarm.network.limit(peer, 300 if peer in homes else 3 if is_muon else 12, 500)
+    swarm.network.count_between(homes)
+    begin(swarm, peers, saved=9)
+    for peer in homes:
+        swarm.copy_disk(peer)
+    end = time.monotonic() + swarm.duration_s
+    for fault in itertools.takewhile(lambda _: time.monotonic() < end, itertools.cycle([*FAULTS, "holes"])):
+        if fault == "holes":
+            swarm.block([(one, other) for one in homes for other in homes if chance.random() < 0.3])
+            swarm.hold(15)
+            swarm.block()
+        else:
+            strike(swarm, fault, [chance.choice(homes)])
+        saved = swarm.epoch()
+        swarm.until(lambda: swarm.saved() > saved, "a new checkpoint")  # noqa: B023
+        swarm.hold(chance.uniform(0, 4))
+    reunite(swarm)
+    swarm.record.write("punched", bytes=(punched := swarm.network.bytes_between(homes)))
+    if punched < 5_000_000:
+        raise Stuck(f"only {punched} bytes went through holes, so the case has tested nothing")
+
+
+def power_cuts(swarm: Swarm) -> None:
+    """Muon and a state of 69 MB, so that every peer keeps a journal. Two peers miss some steps, and then all are killed
+    twice. The second time one comes back on an old disk, and one on an empty one."""
+    swarm.optimizer = "muon"
+    swarm.workloads = {it: Workload(batch_s=2.5) for it in range(7)}
+    begin(swarm, swarm.create(7, target=80, height=4224, matrix_rows=32, staleness=swarm.seed % 2, every=6), saved=6)
+    old, empty, *late = swarm.chance.sample(swarm.peers, 4)
+    swarm.copy_disk(old)
+    swarm.kill(late)
+    swarm.train_to(swarm.epoch() + 5)
+    swarm.start(late)
+    swarm.train_to(swarm.epoch() + 2)
+    for loses_disks in (False, True):
+        swarm.train_to(swarm.saved() + swarm.chance.randint(3, 5))
+        swarm.hold(swarm.chance.uniform(0, 3))
+        swarm.blackout(loses_one_epoch_at_most=not loses_disks)
+        if loses_disks:
+            swarm.replace_disk(old, old=True)
+            swarm.replace_disk(empty, old=False)
+        reunite(swarm)
+
+
+def dense_storm(swarm: Swarm) -> None:
+    """Dense gradients under `factored`, while faults strike the owners. Then coarser formats, and last `fitted`."""
+    swarm.optimizer = "muon"
+    swarm.workloads = {it: Workload(batch=(8, 13, 2)[it % 3], batch_s=2, is_dense=True) for it in range(6)}
+    begin(swarm, swarm.create(6, target=56, staleness=swarm.seed % 2, every=3, is_dense=True), saved=9)
+    for peer in swarm.peers:
+        swarm.copy_disk(peer)
+    for fault in FAULTS:
+        swarm.hold(swarm.chance.uniform(0, 3))
+        strike(swarm, fault, [swarm.chance.choice(owners(swarm))])
+        swarm.calm()
+    for codec in ("factored-1of4", "factored-1of64", "fitted"):
+        swarm.amend(f"--codec={codec}")
+        swarm.train_to(swarm.epoch() + 5)
+    reunite(swarm)
+
+
 STEP_CASES: dict[str, Callable[[Swarm], None]] = {
     "owners-storm": owners_storm,
+    "punched-storm": punched_storm,
+    "power-cuts": power_cuts,
+    "dense-storm": dense_storm,
     "torch-storm": torch_storm,
     "torch-nan-batches": torch_nan_batches,
 }

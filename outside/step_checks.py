@@ -15,7 +15,7 @@ LEAST_COSINE = 0.5
 def owners_steps_follow_their_own_branchs_gradients(history: History) -> Iterator[str]:
     """A step moves only the columns of its own epoch and of its ancestors', and its own against the mean gradient."""
     cosines = []
-    for seal in history.updates if history.is_muon else []:
+    for seal in history.updates if history.is_muon and not history.of("run")[0].get("is_dense") else []:
         if history.matrix is None or history.change(seal) is None:
             continue
         step = history.matrix(history.seals[seal["parent"]]["state"]) - history.matrix(seal["state"])
