@@ -2,16 +2,19 @@
 
 import random
 import re
+import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from subprocess import TimeoutExpired
 
 from .cases import newest_holders
 from .hard_cases import STORM, begin, rage
-from .history_cases import reunite
-from .step_cases import strike_owners
+from .history_cases import expect_words, reunite
+from .step_cases import strike, strike_owners
 from .swarm import Stuck, Swarm
 
 AMENDMENT_CASES: dict[str, Callable[[Swarm], None]] = {}
@@ -178,3 +181,36 @@ def paused_and_ended(swarm: Swarm) -> None:
     swarm.amend("--close")
     swarm.until(lambda: not swarm.running, "every peer to leave")
     swarm.blackout()
+
+
+@case
+def rolling_upgrade(swarm: Swarm) -> None:
+    """Seven of eight are upgraded in turn, amid faults and a blackout. The last must leave at `amend --upgrade`."""
+    if not (release := Path("out/next-release").resolve()).exists():
+        raise Stuck("this case needs what outside/next-release builds")
+    eight(swarm)
+    last, *others = swarm.chance.sample(swarm.peers, 8)
+    for turn, peer in enumerate(others):
+        swarm.kill([peer], signal.SIGKILL if turn % 2 else signal.SIGTERM)
+        swarm.releases[peer] = release
+        swarm.start([peer])
+        strike(swarm, ["kill", "pause", "cut"][turn % 3], [swarm.chance.choice(swarm.others([peer]))])
+        swarm.calm()
+        if turn == 3:
+            change(swarm)
+            swarm.blackout(loses_one_epoch_at_most=True)
+            reunite(swarm)
+    swarm.releases[None] = release
+    swarm.amend("--upgrade", must_succeed=False)
+    expect_words(swarm, f"would have to leave: peer-{last}.")
+    older = swarm.running.pop(last)
+    swarm.amend("--upgrade", "--force")
+    with suppress(TimeoutExpired):
+        older.wait(60)
+    if older.returncode is None:
+        raise Stuck(f"peer {last} is older, and did not leave")
+    swarm.record.write("kill", peer=last, signal=None)
+    swarm.expect_notice([last], "a newer release", "newer swarmstep")
+    swarm.releases[last] = release
+    swarm.blackout(loses_one_epoch_at_most=True)
+    reunite(swarm)

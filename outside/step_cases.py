@@ -4,11 +4,14 @@ import itertools
 import time
 from collections.abc import Callable
 
+from .checker import CALM_S
 from .client import Workload
 from .hard_cases import at_home, begin
 from .history_cases import reunite
+from .ledger import COLUMNS
 from .swarm import Stuck, Swarm
 
+STATE_BYTES = 66 << 20
 FAULTS = ["kill", "pause", "cut", "old", "empty"]
 
 
@@ -82,14 +85,14 @@ def torch_nan_batches(swarm: Swarm) -> None:
 
 
 def punched_storm(swarm: Swarm) -> None:
-    """The three dialable peers have thin uplinks, so the seven others punch holes. Faults strike those in turn."""
-    swarm.workloads = {it: Workload(batch_s=0.3) for it in range(10)}
+    """The two dialable peers have thin uplinks, so the six others punch holes. Faults strike those in turn."""
+    swarm.workloads = {it: Workload(batch_s=0.3) for it in range(8)}
     is_muon = swarm.optimizer == "muon"
-    peers = swarm.create(10, target=400, height=512 if is_muon else 64, staleness=swarm.seed % 2, named=3, every=3)
-    homes, chance = peers[3:], swarm.chance
+    peers = swarm.create(8, target=200, height=512 if is_muon else 96, staleness=swarm.seed % 2, named=2, every=3)
+    homes, chance = peers[2:], swarm.chance
     at_home(swarm, homes)
     for peer in peers:
-        swarm.network.limit(peer, 300 if peer in homes else 3 if is_muon else 12, 500)
+        swarm.network.limit(peer, 300 if peer in homes else 1 if is_muon else 12, 500)
     swarm.network.count_between(homes)
     begin(swarm, peers, saved=9)
     for peer in homes:
@@ -111,17 +114,49 @@ def punched_storm(swarm: Swarm) -> None:
         raise Stuck(f"only {punched} bytes went through holes, so the case has tested nothing")
 
 
+def long_uploads(swarm: Swarm) -> None:
+    """Uploads take seconds and sums over one, so that sums begin before uploads end. Faults strike anybody, in turn."""
+    swarm.workloads = {it: Workload(batch_s=0.5) for it in range(9)}
+    is_muon = swarm.optimizer == "muon"
+    peers = swarm.create(9, target=400, height=1024 if is_muon else 128, staleness=swarm.seed % 2, named=4, every=2)
+    at_home(swarm, peers[4:])
+    for peer in peers:
+        swarm.network.limit(peer, (1.2 if is_muon else 5) if peer >= 4 else 8 if is_muon else 16, 500)
+    begin(swarm, peers, saved=4)
+    end = time.monotonic() + swarm.duration_s
+    for fault in itertools.takewhile(lambda _: time.monotonic() < end, itertools.cycle(["kill", *FAULTS[:3]])):
+        swarm.train_to(swarm.epoch() + 1)
+        swarm.hold(swarm.chance.uniform(0, 5))
+        strike(swarm, fault, [swarm.chance.choice(peers)])
+    reunite(swarm)
+
+
+def note_downloads(swarm: Swarm, peers: list[int]) -> None:
+    """Records what these, who have just started on their own disks, had to download for their first answers."""
+    swarm.train_to(0)
+    for peer in peers:
+        status = swarm.status(peer)
+        swarm.record.write("restarted", peer=peer, received=status["traffic"]["received_bytes"], state=STATE_BYTES)
+
+
 def power_cuts(swarm: Swarm) -> None:
     """Muon and a state of 69 MB, so that every peer keeps a journal. Two peers miss some steps, and then all are killed
     twice. The second time one comes back on an old disk, and one on an empty one."""
     swarm.optimizer = "muon"
     swarm.workloads = {it: Workload(batch_s=2.5) for it in range(7)}
-    begin(swarm, swarm.create(7, target=80, height=4224, matrix_rows=32, staleness=swarm.seed % 2, every=6), saved=6)
+    begin(
+        swarm,
+        swarm.create(
+            7, target=80, height=STATE_BYTES // 4 // COLUMNS, matrix_rows=32, staleness=swarm.seed % 2, every=6
+        ),
+        saved=6,
+    )
     old, empty, *late = swarm.chance.sample(swarm.peers, 4)
     swarm.copy_disk(old)
     swarm.kill(late)
     swarm.train_to(swarm.epoch() + 5)
     swarm.start(late)
+    note_downloads(swarm, late)
     swarm.train_to(swarm.epoch() + 2)
     for loses_disks in (False, True):
         swarm.train_to(swarm.saved() + swarm.chance.randint(3, 5))
@@ -130,6 +165,12 @@ def power_cuts(swarm: Swarm) -> None:
         if loses_disks:
             swarm.replace_disk(old, old=True)
             swarm.replace_disk(empty, old=False)
+        else:
+            since = time.monotonic()
+            swarm.start(swarm.peers)
+            note_downloads(swarm, swarm.peers)
+            if time.monotonic() > since + CALM_S:
+                raise Stuck("peers with their own disks took over a minute to answer")
         reunite(swarm)
 
 
@@ -153,6 +194,7 @@ def dense_storm(swarm: Swarm) -> None:
 STEP_CASES: dict[str, Callable[[Swarm], None]] = {
     "owners-storm": owners_storm,
     "punched-storm": punched_storm,
+    "long-uploads": long_uploads,
     "power-cuts": power_cuts,
     "dense-storm": dense_storm,
     "torch-storm": torch_storm,

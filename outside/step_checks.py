@@ -47,4 +47,14 @@ def cuts_really_cut(history: History) -> Iterator[str]:
                     yield f"peer {batches[0]['peer']}'s batch crossed the cut of {cut['t']:.1f} s"
 
 
-STEP_CHECKS: list[Check] = [owners_steps_follow_their_own_branchs_gradients, cuts_really_cut]
+def a_restart_costs_no_download(history: History) -> Iterator[str]:
+    for it in history.of("restarted"):
+        if it["received"] >= it["state"]:
+            yield f"at {it['t']:.1f} s peer {it['peer']} had received {it['received'] / 1e6:.0f} MB since its restart"
+
+
+STEP_CHECKS: list[Check] = [
+    a_restart_costs_no_download,
+    owners_steps_follow_their_own_branchs_gradients,
+    cuts_really_cut,
+]
