@@ -67,8 +67,15 @@ def owners_storm(swarm: Swarm) -> None:
     strike_owners(swarm)
 
 
+def short_passes(swarm: Swarm) -> None:
+    """The same on the smallest data set on which peers avoid counted rows, so that passes end amid the faults."""
+    swarm.workloads = {it: Workload(batch=(4, 8, 13)[it % 3], batch_s=0.1) for it in range(8)}
+    begin(swarm, swarm.create(8, target=64, rows=6400, staleness=swarm.seed % 2, every=5))
+    strike_owners(swarm)
+
+
 def torch_storm(swarm: Swarm) -> None:
-    """The same among eight, of whom four are PyTorch loops. Batches have weights, and one in twenty is not finite."""
+    """As `owners-storm` among eight, four of them PyTorch loops. Batches have weights, and one in twenty is NaN."""
     for peer in swarm.create(8, staleness=swarm.seed % 2, every=5):
         swarm.workloads[peer] = Workload(uses_torch=peer % 2 == 1, has_weights=True, nan_every=20)
     begin(swarm, swarm.peers)
@@ -195,6 +202,7 @@ STEP_CASES: dict[str, Callable[[Swarm], None]] = {
     "owners-storm": owners_storm,
     "punched-storm": punched_storm,
     "long-uploads": long_uploads,
+    "short-passes": short_passes,
     "power-cuts": power_cuts,
     "dense-storm": dense_storm,
     "torch-storm": torch_storm,
