@@ -1,4 +1,4 @@
-//! Where owners step, every peer keeps a journal. So one that comes back fetches only the updates that it has missed.
+//! Where updates are small, every peer keeps a journal. So one that comes back fetches only the updates that it has missed.
 
 use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::Scenario;
@@ -67,4 +67,14 @@ fn a_peer_that_is_no_holder_keeps_to_the_limit_on_wear_however_many_checkpoints_
     let share_of_limit = |mb: f64| mb * 1e6 * report.epochs_per_hour * 24.0 / MAX_DAILY_WRITES as f64;
     // It may be up to three states ahead, which in so short a run is 9%.
     assert!((0.8..1.05).contains(&share_of_limit(written.min)) && share_of_limit(written.max) > 1.1, "{written:?}");
+}
+
+#[test]
+fn a_club_that_runs_adamw_on_small_updates_needs_no_download_after_a_power_cut_either() {
+    let smaller = ["run.padding_mb=150", "run.padding_optimizer=adamw", "run.codec=rot4-4", "duration_s=300"];
+    let cuts = (0..4).map(|nth| format!("event.{nth}.at_s=100"));
+    let overrides = Vec::from_iter(smaller.map(String::from).into_iter().chain(cuts));
+    let scenario = Scenario::parse(include_str!("../../../scenarios/uneven/power-cut.toml"), &overrides).unwrap();
+    let report = play(&scenario.scaled_to(12).unwrap(), &Options::default()).report;
+    assert!(report.passed() && report.catch_up_s.count == 12 && report.state_sent_mb.max < 100.0, "{report}");
 }

@@ -29,17 +29,21 @@ const SLOW_STEP_BYTES_PER_S: f64 = 400e6;
 /// A peer that has missed up to so many updates fetches them from others' journals. A [`Chain`](crate::types::chain::Chain)
 /// must have room for their seals.
 const MAX_REACH: u64 = 40;
+/// Larger updates would by themselves use up the limit on wear, at four epochs a minute. Owners' steps always count as small.
+const SMALL_UPDATE_BYTES: u64 = 32_000_000;
 /// It fetches so many at a time, since each must be in its donors' memory.
 const FETCHED_AHEAD: usize = 3;
 
 /// How many missed updates are worth fetching from journals. None unless a download would take long and updates are small
 /// enough for every peer to keep them.
 pub(crate) fn reach(cx: &Context) -> u64 {
-    let is_long = || cx.one_state || cx.charter.state_bytes() > KEPT_BYTES;
-    match !cx.shards.is_empty() && is_long() {
-        true => (cx.charter.state_bytes() / 2 / cx.charter.bytes(Stage::Update).max(1)).min(MAX_REACH),
-        false => 0,
+    let state_bytes = cx.charter.state_bytes();
+    if !cx.one_state && state_bytes <= KEPT_BYTES {
+        return 0;
     }
+    let update_bytes = cx.charter.bytes(Stage::Update).max(1);
+    let are_small = !cx.shards.is_empty() || update_bytes <= SMALL_UPDATE_BYTES.min(state_bytes / KEPT_SHARE);
+    if are_small { (state_bytes / 2 / update_bytes).min(MAX_REACH) } else { 0 }
 }
 
 /// Whether fewer than `reach` updates lead from one seal to the other.

@@ -278,7 +278,9 @@ impl Checkpoints {
         let matching = |manifest: Option<&Manifest>| output.filter(|chunks| manifest == Some(&Manifest::of(chunks)));
         match std::mem::replace(&mut self.resume.stage, Stage::Planning) {
             Stage::Reading(_, seal, state) => match matching(next.update_manifest()) {
-                Some(update) if reach(cx) > 0 => self.resume.add_to_batch(cx, seal, state, (next, update.to_vec())),
+                Some(update) if reach(cx) > 0 && cx.charter.model.steps_at_owners() => {
+                    self.resume.add_to_batch(cx, seal, state, (next, update.to_vec()))
+                }
                 Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, &next), 1),
                 // This one is read again once those before it have been taken.
                 None if !self.resume.batch.is_empty() => self.resume.take_batch(cx, &state),
