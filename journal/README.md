@@ -32,6 +32,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [simpler-rules](simpler-rules.md) | three general rules that lost to the special cases that they would have replaced |
 | [protocol-layers](protocol-layers.md) | folders that import only downward, and the old words beside the new |
 | [short-uplinks](short-uplinks.md) | holding a seal by the stragglers' own account, where dialable uplinks are scarce |
+| [everybody-journals](everybody-journals.md) | restarts and power cuts without a download, and what that writes to a disk |
 | [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |
 | [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
 | [real-machines](real-machines.md) | the faults that only a hundred machines showed |
@@ -98,7 +99,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [test-loop](test-loop.md) | `make test` from 54 minutes to 11 |
 | [link-emulation](link-emulation.md) | home links without root |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
-| [simulator-speed](simulator-speed.md) | machines side by side in spans of time, and what 10,000 peers cost |
+| [simulator-speed](simulator-speed.md) | machines side by side in spans of time, what 10,000 peers cost, and why 400M is still slow |
 | [many-hosts](many-hosts.md) | one scenario on many machines that cannot talk, and what that changes |
 
 ## Checking the promises

@@ -575,3 +575,4 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `restarted_peers_answer_within_a_minute_of_their_only_servers_return`, which is expected to fail, searches 100 seeds in place of 20 | LATE 47 showed in only seeds 4 and 8 (61 and 63 s), so a few more control messages hid it (57 s at worst) | Stricter: the same faults and limit, on the same seeds and more | Sound. An expected failure only shows that its bug is still open |
 | `each_matrix_of_gpt2_and_of_llama_is_a_shard` expects a head's rate of 43 over its width, and `test_the_optimizers_step_as_the_rust_defaults_do` a first beta of 0.9 (ee0e2bdf) | The defaults changed from 64 and 0.8 | The same assertions | Had no row. As strict |
 | `--optimizer muon` in outside/, and a test of `auto`, have `factored` in place of `fitted`. `noise_stays_in_its_block…` allows 30 for factored formats below one bit. `test_both_optimizers_learn…` tries factors in place of whitening (51ab958c) | The default changed, and whitening is gone | The same limits for every older codec | Had no row. As strict. But the usual ledger is too small to get any factor, so `dense-storm` was added, which also plays `fitted` |
+| `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | Not reviewed |

@@ -22,6 +22,15 @@ fn a_restart_costs_no_download_where_every_peer_keeps_a_journal(run: &Run) {
     assert!(run.report.catch_up_s.count == 9 && run.report.state_sent_mb.max < 11.0, "{}", run.report);
 }
 
+/// Real peers would need three times the parameters for such a state, and more cores than a test has.
+#[test]
+fn nor_does_it_where_owners_step_simulated() {
+    let muon = ["run.padding_mb=66", "run.padding_width=128", "run.padding_optimizer=muon", "run.codec=fitted"];
+    for run in crate::play::simulated("restart-journal", &muon, Vec::new()) {
+        a_restart_costs_no_download_where_every_peer_keeps_a_journal(&run);
+    }
+}
+
 /// What became of a swarm that was all switched off at once.
 pub struct Restart<'a> {
     /// The last seal of the final history from before.

@@ -43,3 +43,40 @@ impl Replay {
         Ok(state.into_iter().flatten().map(Payload::new).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_protocol::{Manifest, PeerKey, Samples};
+    use swarmstep_tensor::{Codec, Schedule};
+
+    use super::*;
+
+    #[test]
+    fn steps_that_are_taken_together_give_the_bits_of_the_same_steps_one_by_one() {
+        let model = Model::for_owners([("w".into(), vec![32, 32])], Schedule::constant(0.1)).with_chunk_len(256);
+        let values = |seed: u64| model.cut(&Vec::from_iter((0..1024).map(|at| ((at * 7 + seed * 13) % 29) as f32)));
+        let charter = Arc::new(Charter {
+            name: "replay".into(),
+            model: model.clone(),
+            initial_state: Manifest::default(),
+            target: Samples(10),
+            rows: None,
+            staleness: Default::default(),
+            checkpoint_every: 5,
+            gradient_limit: 1.0,
+            codec: Codec::F32,
+            founder: PeerKey([0; 32]),
+            go_on_alone: false,
+            clauses: Default::default(),
+        });
+        let first = || model.initial_state(values(0)).unwrap();
+        let due = (1..=3).fold(first(), |state, number| model.step(&state, &values(number), number).unwrap());
+
+        let pages = |chunks: Vec<Chunk>| chunks.into_iter().map(Page::new).collect();
+        let steps = (1..=3).map(|number| (number, charter.clone(), pages(values(number)))).collect();
+        let folder = tempfile::tempdir().unwrap();
+        let last = Replay { state: pages(first()), steps }.take(&model, &Shelf::new(folder.path().into())).unwrap();
+        assert_eq!(Manifest::of(&last).root(), Chunk::root(&due));
+        assert!(due.len() == 4 && due != first());
+    }
+}
