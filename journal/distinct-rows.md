@@ -49,3 +49,26 @@ offer, so nobody was asked to top up. `tests/hostile/collisions.rs` now has over
 **What it does not give.** Passes without replacement: lanes shift with the roster, so across epochs a row's turns are
 uneven. A data set must have four times the target in rows, which leaves a lane room for a peer twice as fast as the
 mean; smaller ones were not tried.
+
+## Passes
+
+With lanes, three trainers of uneven speed that counted as many samples as there are rows used 82% of them. So a data set of 100 targets or more has no lanes (`rows/pass.rs`).
+
+| option | |
+| --- | --- |
+| Seals say which rows have been used | Not built. It would serve newcomers too, but changes a stored form |
+| A window that moves by one target an epoch | Not built. An epoch is up to a tenth over its target, so as many rows would repeat |
+| Keep lanes, and prefer their unused rows | Not built. A fast peer runs out while a slow one's lane is hardly begun |
+| **Each peer strikes off what it sees in seals, walks on until it meets used rows, and then jumps to a random unused one** | Nothing is agreed or sent. A peer also stays in its shard when the roster changes |
+
+A peer computes its own uncounted batches again, four times at most. A pass ends when two targets or 0.5% of the rows are left.
+
+The three real trainers now use 98.1, 98.3 and 98.5% in three runs. In virtual time, with 16 peers that differ tenfold, each four batches ahead, on 150 targets of rows, and one seed:
+
+| staleness | rows used by the first pass | by the second | contributions lost to collisions |
+| --- | --- | --- | --- |
+| 0 | 99.1% | 97.9% | 1.4% |
+| 1 | 99.1% | 98.0% | 2.5% |
+
+**The price** is those collisions, where lanes lost 0.1 to 0.2% on 64 targets. They should come mostly at a pass's end, and so fall in proportion as the data set grows. That was not measured.
+**A peer that joins or restarts knows no earlier seal,** and repeats rows by chance. Where most volunteers stay for much less than a pass, little is gained.

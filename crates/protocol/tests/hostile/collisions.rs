@@ -173,6 +173,21 @@ fn peers_that_come_and_go_on_a_small_data_set_seldom_collide_and_reach_every_row
 }
 
 #[test]
+fn one_pass_of_uneven_peers_over_a_large_data_set_uses_nearly_every_row_and_so_does_the_next() {
+    for staleness in [Staleness::Zero, Staleness::One] {
+        let (mut swarm, rows) = loaders(150, staleness, &[1, 1, 2, 3, 10]);
+        assert!((0..30).all(|_| swarm.closes(10, PATIENCE)), "stalled after {} epochs", swarm.closed());
+        let updates = swarm.seals.values().filter_map(|seal| seal.update.as_ref());
+        let spans = updates.flat_map(|update| update.contributions()).flat_map(|contribution| &contribution.spans);
+        let ids = Vec::from_iter(spans.flat_map(|span| span.samples.clone()));
+        let used = ids.chunks_exact(rows as usize).map(|pass| BTreeSet::from_iter(pass).len() as f64 / rows as f64);
+        let (used, lost) = (Vec::from_iter(used), lost_share(&swarm));
+        println!("{staleness:?}: {used:.4?} used, {lost:.4} lost, by {:?}", swarm.now);
+        assert!(used[0] >= 0.97 && used[1] >= 0.95 && lost < 0.05, "{used:?} used, {lost} lost");
+    }
+}
+
+#[test]
 fn a_peer_that_does_nearly_all_the_work_gets_the_rows_for_it() {
     let mut slowness = [10_000; 16];
     slowness[5] = 1;

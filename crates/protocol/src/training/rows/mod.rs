@@ -2,8 +2,10 @@
 //!
 //! A sample's id is a position in one shuffle of the rows, so a seal's disjoint ids are distinct rows, and everybody
 //! checks that. What is here only makes collisions rare: one costs a contribution, never a wrong update.
+//! A large data set is gone through in passes, and a small one is shared out in lanes.
 
 mod lane;
+mod pass;
 mod shuffle;
 #[cfg(test)]
 mod tests;
@@ -12,6 +14,7 @@ use std::ops::Range;
 
 use lane::Lane;
 pub use lane::Seating;
+use pass::Pass;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shuffle::Shuffle;
@@ -19,6 +22,7 @@ use shuffle::Shuffle;
 use crate::types::charter::{Charter, Staleness};
 use crate::types::contribution::MAX_GAPS;
 use crate::types::ids::{Epoch, Samples};
+use crate::types::seal::Seal;
 
 /// How closely a trainer's gaps follow each other is judged after every so many.
 const GAPS_JUDGED: u64 = 1024;
@@ -51,6 +55,8 @@ pub struct Rows {
     /// None if the rows were shuffled before they were stored.
     shuffle: Option<Shuffle>,
     rng: ChaCha8Rng,
+    /// If there is one, it chooses the rows, and the lanes do not.
+    pass: Option<Pass>,
     /// The next id to draw.
     cursor: u64,
     /// Its lanes in the last two rounds, the older first, each with the epoch that the round was to close.
@@ -98,6 +104,7 @@ impl Rows {
             staleness: charter.staleness,
             shuffle,
             rng,
+            pass: Pass::new(count, target),
             cursor,
             lanes: [None; 2],
             stint,
@@ -119,6 +126,10 @@ impl Rows {
 
     /// The peer has been handed a batch with this tag.
     pub fn begin(&mut self, tag: Epoch, seating: &Seating) {
+        if let Some(pass) = &mut self.pass {
+            pass.own = Some(seating.roster.0[seating.seat].info.contact.id.key);
+            pass.on_sealed(&seating.parent);
+        }
         let (round, newest) = (seating.epoch(), Lane::of(seating, self.count));
         let before = self.lanes.into_iter().flatten().rfind(|(epoch, _)| *epoch < round);
         self.lanes = [before, Some((round, newest))];
@@ -133,6 +144,11 @@ impl Rows {
         } else if early.is_none() && self.stint.lane != Lane::whole(self.count) {
             self.stint.lane = newest;
         }
+    }
+
+    /// The peer has applied a seal. A slow trainer is not handed a batch after each.
+    pub fn sealed(&mut self, seal: &Seal) {
+        self.pass.iter_mut().for_each(|pass| pass.on_sealed(seal));
     }
 
     /// The peer has cut a contribution with this tag.
@@ -157,6 +173,9 @@ impl Rows {
             return Err(RowsError::Batch { count, rows: self.count });
         }
         self.judge_gaps()?;
+        if let Some(pass) = &mut self.pass {
+            return Ok(pass.draw(count, &mut self.rng));
+        }
         self.leave_unreadable_lane();
         self.stint.drawn += count;
         let lane = if count <= self.stint.lane.len { self.stint.lane } else { Lane::whole(self.count) };
@@ -219,6 +238,7 @@ impl Rows {
             self.gaps += used.len().saturating_sub(stint.used.len().max(1)) as u64;
             self.kept += samples;
             stint.used = used;
+            self.pass.iter_mut().for_each(|pass| pass.on_computed(stint.tag, ids));
             return true;
         }
         stint.repeats += samples;

@@ -39,13 +39,36 @@ fn neighbouring_ids_are_rows_from_all_over() {
 #[test]
 fn preshuffled_rows_are_read_in_order_and_a_lane_with_none_to_read_is_left() {
     let mut charter = Charter::clone(&CHARTER);
-    charter.clauses.preshuffled = true;
+    (charter.clauses.preshuffled, charter.target) = (true, Samples(11));
     let mut rows = Rows::new(&charter, 1000, 0).unwrap();
     assert!((0..1000).all(|id| rows.row(id) == Some(id)));
     rows.begin(Epoch(1), &seating(2, 0));
     let drawn: Vec<u64> = (0..2000).map(|_| rows.draw(1).unwrap()[0].start).collect();
     assert!(drawn[..500].iter().all(|&id| id < 500));
     assert_eq!(BTreeSet::from_iter(drawn).len(), 1000);
+}
+
+#[test]
+fn a_pass_draws_no_row_twice_though_none_is_used_and_then_begins_again() {
+    let mut rows = Rows::new(&CHARTER, 10_000, 0).unwrap();
+    rows.begin(Epoch(1), &seating(2, 0));
+    let drawn = Vec::from_iter((0..5000).flat_map(|_| rows.draw(7).unwrap()).flatten());
+    assert_eq!(drawn.len(), 35_000);
+    assert_eq!(BTreeSet::from_iter(&drawn[..9950]).len(), 9950);
+    assert_eq!(BTreeSet::from_iter(rows.draw(10_000).unwrap().into_iter().flatten()).len(), 10_000);
+}
+
+#[test]
+fn a_batch_that_is_never_counted_is_drawn_again_a_few_times_and_then_left() {
+    let mut rows = Rows::new(&CHARTER, 10_000, 0).unwrap();
+    rows.begin(Epoch(1), &seating(2, 0));
+    let drawn = Vec::from_iter((0..8).map(|_| {
+        let batch = rows.draw(3).unwrap();
+        // That epoch is sealed already.
+        rows.pass.as_mut().unwrap().on_computed(Epoch(0), &batch);
+        batch
+    }));
+    assert_eq!(Vec::from_iter(drawn.chunk_by(|one, next| one == next).map(<[_]>::len)), [4, 4]);
 }
 
 #[test]
