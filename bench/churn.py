@@ -214,7 +214,8 @@ def main() -> None:
     }
     print(json.dumps(summary, indent=2))
     losses = curve(chain, args.out / "states", model, held_out)
-    (args.out / "swarm.json").write_text(json.dumps(summary | {"trial": asdict(trial), "losses": losses}))
+    summary |= {"trial": asdict(trial), "losses": losses, "seals": [seal["seal"] for seal in chain]}
+    (args.out / "swarm.json").write_text(json.dumps(summary))
 
 
 if __name__ == "__main__":

@@ -32,7 +32,28 @@ def note_seal(seal: swarmstep.Seal) -> None:
         for span in contribution.spans:
             rows_by_state[span.state] = rows_by_state.get(span.state, 0) + len(span.ids)
     hashes = {"seal": seal.hash, "parent": seal.parent, "state": seal.state}
-    note(**hashes, epoch=seal.epoch, rows_by_state=rows_by_state, owners=seal.owners)
+    note(**hashes, epoch=seal.epoch, rows_by_state=rows_by_state, owners=list(seal.owners))
+
+
+def keep(content: bytes, path: Path, folder: Path) -> None:
+    """Any peer may be killed, or be writing the same file."""
+    (folder / "keeping").write_bytes(content)
+    os.replace(folder / "keeping", path)
+
+
+def for_replay(seal: swarmstep.Seal, optimizer: swarmstep.Optimizer) -> dict[str, object]:
+    """What bench/replay.py needs to repeat the epoch."""
+
+    def owners_of(tensor: swarmstep.Tensor) -> list[str]:
+        start, stop = tensor.offset, tensor.offset + tensor.size
+        return [key for key, spans in seal.owners.items() if any(it.start < stop and start < it.stop for it in spans)]
+
+    contributions = [
+        {"weight": it.weight, "spans": [(span.state, optimizer.rows_of(span.ids)) for span in it.spans]}
+        for it in seal.contributions
+    ]
+    owners = {tensor.name: owners_of(tensor) for tensor in optimizer.run.tensors}
+    return {"epoch": seal.epoch, "state": seal.state, "contributions": contributions, "owners": owners}
 
 
 def main() -> None:
@@ -59,13 +80,14 @@ def main() -> None:
             note(epoch=optimizer.epoch, state=noted, parameters=hashlib.sha256(values).hexdigest())
             kept = args.out / "states" / noted
             if optimizer.epoch % KEEP_EVERY_EPOCHS == 0 and not kept.exists():
-                (folder / "keeping").write_bytes(values)
-                os.replace(folder / "keeping", kept)
+                keep(values, kept, folder)
         loss = model.loss(rows)
         loss.backward()
         time.sleep(pause_s)
         optimizer.step(loss=loss)
         for seal in optimizer.seals():
+            if not (kept := args.out / "seals" / seal.hash).exists():
+                keep(json.dumps(for_replay(seal, optimizer)).encode(), kept, folder)
             note_seal(seal)
 
 

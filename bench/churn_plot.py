@@ -1,6 +1,7 @@
 """Draws runs of bench/churn.py beside training in one process, from the same first weights with the same optimizer.
 
 The process draws rows of its own, as many an epoch as the swarm counted on average, and as large a share stale.
+With Muon it repeats the run itself: see bench/replay.py.
 """
 
 import argparse
@@ -15,7 +16,8 @@ import torch
 from examples.gpt import text
 
 from .churn_peer import KEEP_EVERY_EPOCHS
-from .one_process import Trial, train, train_with_muon
+from .one_process import Trial, train
+from .replay import replay
 
 
 def alone(out: Path, path: Path) -> dict[str, float]:
@@ -25,10 +27,7 @@ def alone(out: Path, path: Path) -> dict[str, float]:
         torch.set_num_threads(1)
         run = json.loads((out / "swarm.json").read_text())
         trial = replace(Trial(**run["trial"]), rows_an_epoch=run["mean_rows"], stale_share=run["stale_share"])
-        if trial.rule == "muon":
-            losses = train_with_muon(trial, path, KEEP_EVERY_EPOCHS, run["peers"])
-        else:
-            losses = train(trial, path, KEEP_EVERY_EPOCHS)
+        losses = replay(out, path) if trial.rule == "muon" else train(trial, path, KEEP_EVERY_EPOCHS)
         kept.write_text(json.dumps(dict(losses)))
     return json.loads(kept.read_text())
 

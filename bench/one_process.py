@@ -1,6 +1,5 @@
-"""Trains the example's GPT in one process with AdamW, a variant or Muon, on gradients as stale as a swarm's."""
+"""Trains the example's GPT in one process with AdamW or a variant, on gradients as stale as a swarm's."""
 
-import functools
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -13,8 +12,6 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 from examples.gpt import text
 from examples.gpt.model import GPT, PRESETS
 
-from . import muon
-from .gate import codes
 from .rules import RULES
 
 ROWS_AT_ONCE = 64
@@ -41,7 +38,7 @@ class Trial:
     preset: str = "small"
     seed: int = 0
     rule: str = "adamw"
-    """One of `rules.RULES`, or "muon" for `train_with_muon`."""
+    """One of `rules.RULES`, or "muon" for bench/replay.py."""
 
     def rate(self, epoch: int) -> float:
         """The run's built-in cosine schedule. The first epoch is 1."""
@@ -87,31 +84,4 @@ def train(
         before, newest = newest, stepped + trial.lookahead * (stepped - last)
         if epoch % measure_every == 0 or epoch == trial.epochs:
             vector_to_parameters(newest, model.parameters())
-            yield epoch, held_out_loss(model, held_out)
-
-
-def coded(values: Tensor, code: str, is_unbiased: bool = True) -> Tensor:
-    """What arrives of values that are sent under a fresh rotation."""
-    blocks = torch.nn.functional.pad(values.flatten(), (0, -values.numel() % codes.BLOCK_LEN)).view(-1, codes.BLOCK_LEN)
-    arrived = codes.reference(blocks, codes.CODES[code], int(torch.randint(1 << 62, ())), is_unbiased)
-    return arrived.flatten()[: values.numel()].view_as(values)
-
-
-def train_with_muon(trial: Trial, path: Path, measure_every: int, contributors: int) -> Iterator[tuple[int, float]]:
-    """As `train`, with the defaults of `kind = "muon"` and the codes of `fitted` on fast links. No state is lost."""
-    torch.manual_seed(trial.seed)
-    model, trainer = GPT(PRESETS[trial.preset]), GPT(PRESETS[trial.preset])
-    data, held_out = text.load(path, PRESETS[trial.preset].context_bytes)
-    owners, stale_rows = muon.owners(model), round(trial.stale_share * trial.rows_an_epoch / contributors)
-    newest = before = parameters_to_vector(model.parameters()).detach()
-
-    for epoch in range(1, trial.epochs + 1):
-        lots = data[torch.randint(len(data), (trial.rows_an_epoch,))].tensor_split(contributors)
-        means = (exact_mean(trainer, [(before, rows[:stale_rows]), (newest, rows[stale_rows:])]) for rows in lots)
-        mean = torch.stack([coded(own, "1") for own in means]).mean(0)
-        for owner, gradient in zip(owners, mean.split([it.parameter.numel() for it in owners]), strict=True):
-            step_code = functools.partial(coded, code="1/16", is_unbiased=False)
-            owner.step(gradient.view_as(owner.parameter), trial.rate(epoch), trial.lookahead, step_code)
-        before, newest = newest, parameters_to_vector(model.parameters()).detach()
-        if epoch % measure_every == 0 or epoch == trial.epochs:
             yield epoch, held_out_loss(model, held_out)

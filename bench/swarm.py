@@ -2,10 +2,12 @@
 
 import json
 import os
+import random
 import signal
 import socket
 import subprocess
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +16,10 @@ COMMAND = [sys.executable, "-m", "swarmstep"]
 
 
 def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return f"127.0.0.1:{server.getsockname()[1]}"
+    """Below the ports that the system hands out, or another program could get it while a peer imports PyTorch."""
+    while True:
+        with suppress(OSError), socket.create_server(("127.0.0.1", port := random.randrange(10_000, 32_768))):
+            return f"127.0.0.1:{port}"
 
 
 class Swarm:
@@ -25,7 +29,7 @@ class Swarm:
         self.out, self.text = out, text
         self.trainers: dict[str, subprocess.Popen[bytes]] = {}
         self.addresses: dict[str, str] = {}
-        for folder in "logs", "states":
+        for folder in "logs", "seals", "states":
             (out / folder).mkdir()
         office, address = out / "organiser", free_address()
         for words in [

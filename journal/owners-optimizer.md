@@ -84,9 +84,32 @@ That a head's rate should fall with the width is theory.
 
 ## On real peers
 
-**Under churn.** [The guide](../docs/training.md#with-muon) has the losses. The imitation was begun before the swarm had ended, with the means of its first 165 epochs: 1,193 rows, 54% of them stale. The whole run's were 1,202 and 56%.
-The swarm ended 3% worse, and the cause is not known. Lost states were the first guess, but with 2% and 6% of the tensors reset at each step the imitation had 1.711 and 1.719 at epoch 150, against 1.717 with none and the swarm's 1.790.
-Not tried: the imitation has no limit on steps, does not code the group's sum, has a steady share of stale rows, and gives every upload 1 bit, where peers on an overloaded machine may have chosen coarser codes.
+**Under churn,** the first run ended at 1.711, and its imitation in one process at 1.656. The imitation was at fault. It made a steady 55% of the rows stale, which was the swarm's mean, but real epochs swing between about 30% and 100%, and the cost is far from linear.
+Our first guesses were lost states, and then coarser codes. In a second real run, 99.9% of the rows came in the finest code.
+
+| the old imitation, one run each | loss at epoch 50 | 200 |
+| --- | --- | --- |
+| a steady 55% stale, with two draws of rows | 2.387, 2.361 | 1.653, 1.654 |
+| and rows' gains in the codes | 2.330 | 1.650 |
+| uploads of 1 of 8, and of 1 of 64 | 2.390, 2.491 | 1.684, 1.807 |
+| 100% and 10% stale by turns | 2.433 | 1.678 |
+| **all stale** | 2.955 | 1.771 |
+| all stale, with tables at 0.3 of their rate | 2.571 | 1.783 |
+| all stale, with momentum 0.8 and 0.6, and Adam's 0.6 | 2.922, 3.121 | 1.821, 1.863 |
+| all stale, at half the rate | 2.693 | 1.851 |
+| all stale, with a lookahead of 2 and of 5 | 2.778, 2.850 | stopped at 150, where both were worse than 3 |
+| all stale, with momentum 0.98 and Adam's 0.9 | 2.455 | not finished |
+
+No finished trial beat the defaults, so they stay. `bench/replay.py` now repeats a real run from its seals:
+
+| real run | the swarm | its replay | without resets | with a steady share stale | without both |
+| --- | --- | --- | --- | --- | --- |
+| staleness 1 | 1.676 | 1.697 | 1.704 | 1.661 | 1.676 |
+| staleness 1, seed 1, at epoch 140 | 1.795 | 1.791 | | | |
+| staleness 0 | 1.635 | 1.646 | | | |
+
+So the swings cost about 2%, and resets nothing that shows. The first of these runs recorded only who the owners were, so its replay guessed which tensors each had. The second ended when another program took a newcomer's port.
+The run that ended at 1.711 kept no rows, and cannot be replayed. The machine was so busy that restarts took a minute, so often fewer than sixteen peers were up.
 
 **Memory is higher than planned.** Four PyTorch peers trained 151M parameters on the CPU (`bench.full_size --layers 12 --dialable 3 --threads 1 --kind muon --lr 0.02 --codec fitted`). The run was stopped by hand at epoch 13, before its checkpoint.
 Until then all had the same bits, one had been killed and had caught up, and the loss had gone from 5.8 to 3.6. The state is 0.6 GB. Beside the trainer's 1.9 GB, the three owners peaked at 2.6 to 2.8 GB, and the fourth peer at 2.1 GB.

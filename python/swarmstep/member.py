@@ -102,19 +102,9 @@ class Member:
                 f"{unknown[0]!r} is not among a peer's settings ({', '.join(Settings.__annotations__)}): the learning "
                 "rate and the rest of the optimizer's are the run's, and are in its organiser's TOML file"
             )
-        self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
+        self.run = self._start_node(invitation, keep_parameters, **settings)
         # This runs when the interpreter exits, too.
         self._finalizer = weakref.finalize(self, _leave, self._node)
-        node = weakref.ref(self._node)
-        if multiprocessing.parent_process() is not None:
-            # Such a child ends without the interpreter's exit.
-            multiprocessing.util.Finalize(None, _leave_after_other_threads, [node], exitpriority=0)
-            if multiprocessing.util.is_exiting():
-                # Its target has returned, so its finalizers may have run already.
-                _Closer(node).start()
-        signals.leave_on_signals(self._node)
-        forks.guard(self._node)
-        self.run = _run(self._node.run())
         self.seed = secrets.randbits(32)
         self._turn: _core.Turn | None = None
         self._loaded_state: str | None = None
@@ -125,6 +115,19 @@ class Member:
         except BaseException:
             self.close()
             raise
+
+    def _start_node(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> Run:
+        self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
+        node = weakref.ref(self._node)
+        if multiprocessing.parent_process() is not None:
+            # Such a child ends without the interpreter's exit.
+            multiprocessing.util.Finalize(None, _leave_after_other_threads, [node], exitpriority=0)
+            if multiprocessing.util.is_exiting():
+                # Its target has returned, so its finalizers may have run already.
+                _Closer(node).start()
+        signals.leave_on_signals(self._node)
+        forks.guard(self._node)
+        return _run(self._node.run())
 
     def _check(self, run: Run) -> None:
         """Raises if the user's model cannot take part. Called before anything is waited for."""
@@ -139,7 +142,7 @@ class Member:
     def _take_turn(self, reload: bool = False) -> None:
         """Waits until a batch is wanted, and loads the state that it must be computed on."""
         signals.exit_if_terminated()
-        turn = self._node.wait()
+        turn, weight_per_sample = self._await_turn()
         planes = turn.take_planes()
         if reload or self._loaded_state != turn.state:
             self._prepare_load()
@@ -149,8 +152,12 @@ class Member:
                 _core.call_without_handlers(adopt)
             else:
                 adopt()
-        self._weight_per_sample = self._node.weight_per_sample(turn) or self._weight_per_sample
         self._turn, self._last_turn = None if turn.is_last else turn, turn
+        self._weight_per_sample = weight_per_sample or self._weight_per_sample
+
+    def _await_turn(self) -> tuple[_core.Turn, float | None]:
+        turn = self._node.wait()
+        return turn, self._node.weight_per_sample(turn)
 
     def _adopt(self, turn: _core.Turn, planes: tuple[_core.Plane, _core.Plane], tries: int) -> None:
         """Loads a turn's state. If that raises it is done again, so that the model is the state that `epoch` names."""
@@ -422,5 +429,5 @@ def _seal(text: str, plane: _core.Plane | None, run: Run) -> Seal:
         Contribution(peer, tuple(Span(range(start, end), state) for start, end, state in spans), loss, weight)
         for peer, spans, loss, weight in facts.pop("contributions")
     )
-    facts["owners"] = tuple(facts["owners"])
+    facts["owners"] = {key: tuple(range(at, at + size) for at, size in own) for key, own in facts["owners"].items()}
     return Seal(**facts, contributions=contributions, parameters=None if plane is None else read(plane, run.size))

@@ -130,8 +130,9 @@ class Seal:
     """The epoch of the newest checkpoint that this peer knew to be saved when it applied the seal."""
     parameters: Values | None = field(default=None, compare=False, repr=False)
     """The parameters after it, if the peer was asked to keep them."""
-    owners: tuple[str, ...] = ()
-    """The keys of the peers that made its update from the groups' sums. With Muon they hold the optimizer's state."""
+    owners: Mapping[str, tuple[range, ...]] = field(default_factory=dict, compare=False, repr=False)
+    """The keys of the peers that made its update from the groups' sums, each with the places of the values that it
+    made. With Muon they hold the optimizer's state."""
 
     @property
     def samples(self) -> int:

@@ -32,7 +32,7 @@ def train(shared: Path, folder: Path, batch_size: int, invitation: str | None) -
         for seal in optimizer.seals():
             rows_by = [(one.peer, optimizer.rows_of(one.ids)) for one in seal.contributions]
             hashes = {"seal": seal.hash, "parent": seal.parent, "state": seal.state}
-            print(json.dumps(hashes | {"rows_by": rows_by, "owners": seal.owners}))
+            print(json.dumps(hashes | {"rows_by": rows_by, "owners": list(seal.owners)}))
         if optimizer.epoch != before:
             tensors = {name: parameter.detach() for name, parameter in model.named_parameters()}
             bits = hashlib.sha256(b"".join(tensor.numpy().tobytes() for tensor in tensors.values())).hexdigest()

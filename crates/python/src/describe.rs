@@ -1,6 +1,6 @@
 //! The charter and the seals as JSON, from which python/swarmstep/records.py's classes are made.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Checkpoint, Contribution, Loss, Seal, Staleness, Update};
@@ -70,8 +70,12 @@ fn group(group: &ParameterGroup) -> Option<Value> {
     Some(settings)
 }
 
-pub fn seal(seal: &Seal, saved: Option<Checkpoint>) -> String {
-    let vouchers = seal.update.iter().flat_map(|update| &update.vouchers);
+pub fn seal(model: &Model, seal: &Seal, saved: Option<Checkpoint>) -> String {
+    let mut owners = BTreeMap::<String, Vec<_>>::new();
+    for voucher in seal.update.iter().flat_map(|update| &update.vouchers) {
+        let spans = voucher.sums.iter().map(|&(at, _)| (at as usize * model.chunk_len(), model.gradient_chunk_len(at)));
+        owners.entry(voucher.owner.to_string()).or_default().extend(spans);
+    }
     json!({
         "epoch": seal.epoch.0,
         "steps": seal.closed,
@@ -80,7 +84,7 @@ pub fn seal(seal: &Seal, saved: Option<Checkpoint>) -> String {
         "state": seal.state_root().to_string(),
         "contributions": seal.update.iter().flat_map(Update::contributions).map(contribution).collect::<Value>(),
         "loss": seal.update.as_ref().and_then(Update::mean_loss),
-        "owners": vouchers.map(|voucher| voucher.owner.to_string()).collect::<BTreeSet<_>>(),
+        "owners": owners,
         "peers": seal.roster.0.len(),
         "saved": saved.map(|saved| saved.rank.epoch.0),
     })

@@ -205,8 +205,10 @@ impl Observer for Clerk {
 
     fn adopt(&mut self, seal: &Seal, state: &[Chunk], assurance: Assurance) {
         let Desk { charter, keeps_parameters, .. } = &*self.0;
-        let (text, parameters) =
-            (describe::seal(seal, assurance.saved), keeps_parameters.then(|| Plane::parameters(&charter.model, state)));
+        let (text, parameters) = (
+            describe::seal(&charter.model, seal, assurance.saved),
+            keeps_parameters.then(|| Plane::parameters(&charter.model, state)),
+        );
         let (extra_bytes, bound) = match keeps_parameters {
             true => (charter.gradient_bytes() as usize, UNREAD_PARAMETER_BYTES),
             false => (0, UNREAD_BYTES),
@@ -214,6 +216,7 @@ impl Observer for Clerk {
         let mut papers = self.0.papers();
         papers.adopted = Some(seal.clone());
         papers.last_state = (seal.halt() >= Some(Halt::Ended)).then(|| state.to_vec());
+        papers.rows.iter_mut().for_each(|rows| rows.sealed(seal));
         papers.unread_bytes += text.len() + extra_bytes;
         while papers.unread_bytes > bound
             && let Some((oldest, _)) = papers.unread.pop_front()
