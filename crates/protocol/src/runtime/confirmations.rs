@@ -52,7 +52,8 @@ impl Confirmations {
     /// Signs this voter's confirmation of a round, unless it has just done so.
     pub fn sign(cx: &Context, round: RoundId, knowledge: Knowledge) -> Option<Confirmation> {
         let voter = cx.me.id.key;
-        cx.confirmations.received.get(&voter).is_none_or(|last| cx.now - last.at >= REPEAT_EVERY).then(|| {
+        let is_due = |last: &Received| last.confirmation.round != round || cx.now - last.at >= REPEAT_EVERY;
+        cx.confirmations.received.get(&voter).is_none_or(is_due).then(|| {
             let signature = cx.signer.sign(&digest(&cx.anchors, round, &knowledge));
             Confirmation { voter, round, knowledge, signature }
         })
@@ -62,7 +63,8 @@ impl Confirmations {
     pub fn receive(cx: &mut Context, rounds: &Rounds, confirmation: &Confirmation) -> bool {
         let Confirmation { voter, round, knowledge, signature } = confirmation;
         let is_voter = cx.anchors.voters().get(voter).is_some_and(|it| !cx.passes.knows_revoked(it.invitation));
-        let is_echo = cx.confirmations.received.get(voter).is_some_and(|last| cx.now - last.at < HEARTBEAT);
+        let last = cx.confirmations.received.get(voter).filter(|last| cx.now - last.at < HEARTBEAT);
+        let is_echo = last.is_some_and(|last| !rounds.is_later(*round, last.confirmation.round));
         let Some(entered) = rounds.get(*round).filter(|_| is_voter && !is_echo) else { return false };
         if !cx.signer.verify(voter, &digest(&cx.anchors, *round, knowledge), signature) {
             return false;
@@ -91,5 +93,27 @@ impl Confirmations {
     fn known(&self, counts: impl Fn(&Received) -> bool) -> BTreeMap<PeerKey, &Knowledge> {
         let counted = self.received.iter().filter(|(_, it)| counts(it));
         counted.map(|(voter, it)| (*voter, &it.confirmation.knowledge)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CHARTER, context, peer, roster};
+    use crate::types::plan::Plan;
+
+    #[test]
+    fn a_new_round_is_confirmed_at_once_and_no_echo_is_passed_on() {
+        let (mut cx, mut rounds, head) = (context(peer(0)), Rounds::default(), Seal::genesis(&CHARTER));
+        let mut signed = Vec::new();
+        for plan in [1, 2].map(|term| Plan::new(head.hash(), term, roster(3))) {
+            let (round, knowledge) = (plan.id, Knowledge::of(&cx.anchors, None, &head, false).unwrap());
+            rounds.enter(&cx, head.clone(), plan.into());
+            let confirmation = Confirmations::sign(&cx, round, knowledge.clone()).expect("it is due");
+            assert!(Confirmations::receive(&mut cx, &rounds, &confirmation));
+            signed.push(confirmation);
+            assert!(Confirmations::sign(&cx, round, knowledge).is_none());
+            assert!(!signed.iter().any(|echo| Confirmations::receive(&mut cx, &rounds, echo)));
+        }
     }
 }

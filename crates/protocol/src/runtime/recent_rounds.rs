@@ -47,6 +47,12 @@ impl Rounds {
         self.0.iter().rfind(|entered| entered.plan.id == round)
     }
 
+    /// Whether this peer entered `round` after `other`.
+    pub fn is_later(&self, round: RoundId, other: RoundId) -> bool {
+        let place = |round| self.0.iter().rposition(|entered| entered.plan.id == round);
+        place(round) > place(other)
+    }
+
     /// Whether this peer is in a round, or has only lately left it.
     pub fn is_recent(&self, cx: &Context, round: RoundId) -> bool {
         self.0.iter().rposition(|entered| entered.plan.id == round).is_some_and(|place| self.is_recent_at(cx, place))
