@@ -71,12 +71,8 @@ fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
         class = [{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 },
                  { name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }]";
     let musters = (1..=12).any(|seed| {
-        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
-        let (lines, report) = (&played.lines, &played.report);
-        // A late save is LATE 16, which has its own test.
-        let is_sound = report.violations.iter().all(|it| it.evidence.contains("nothing was saved within a minute"));
-        assert!(played.halt.is_none() && report.first_epoch_s.is_some() && is_sound, "seed {seed}: {report}");
-        lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
+        let played = play(seed, text, &Options::default());
+        played.lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
     });
     assert!(!musters, "known issue LATE 8: healthy rounds were given up");
 }

@@ -28,8 +28,8 @@ pub(super) struct Holding {
     pub is_full: bool,
     writes: Writes,
     is_undialable: bool,
-    /// When its process began.
-    started_at_s: f64,
+    /// Whether it was online from the newest anchor until a handover was due.
+    has_stayed: bool,
     /// How many partitions it is in.
     cuts: usize,
     /// The time whose anchors its disk has lost, by being put back.
@@ -109,6 +109,7 @@ impl<'a> Holdings<'a> {
                 self.backed = last.and_then(|last| kept(last).or(self.backed));
                 self.newest = Some((anchor, last));
                 self.newest_at_s = line.t;
+                self.peers.values_mut().for_each(|peer| peer.has_stayed = peer.is_online());
             }
             Entry::Sealed(sealed) => self.highest_epoch = self.highest_epoch.max(sealed.epoch),
             Entry::Doing { .. } | Entry::Offered(_) => return,
@@ -130,8 +131,9 @@ impl<'a> Holdings<'a> {
         match line.entry {
             Entry::Online if peer.exit == Some(Exit::Sleep) => peer.exit = None,
             // No line says that a journal is deleted, so it counts again only once the peer has read it back.
-            Entry::Online => (peer.exit, peer.at, peer.journaled, peer.started_at_s) = (None, None, None, line.t),
+            Entry::Online => (peer.exit, peer.at, peer.journaled) = (None, None, None),
             Entry::Offline { how } => {
+                peer.has_stayed &= line.t - self.newest_at_s > UNTROUBLED_S;
                 (peer.exit, peer.at) = (Some(how), peer.at.filter(|_| how == Exit::Sleep));
                 if how.harms_disk() {
                     (peer.stored, peer.journaled, peer.vote_file) = Default::default();
@@ -199,8 +201,9 @@ impl<'a> Holdings<'a> {
         let states = self.states(peers);
         let is_near = |seal: &Digest| self.history.closed(*seal) + MAX_GIVEN_UP >= self.history.closed(backed);
         let has_it = |seal: &Digest| self.history.descends(*seal, backed) || self.history.descends(*seal, newest.head);
-        let mut dialable = peers.iter().map(|name| &self.peers[name]).filter(|peer| !peer.is_undialable);
-        !states.iter().any(is_near) || dialable.all(|peer| peer.writes.hang()) && !states.iter().any(has_it)
+        let dialable = Vec::from_iter(peers.iter().map(|name| &self.peers[name]).filter(|peer| !peer.is_undialable));
+        let all_hang = !dialable.is_empty() && dialable.iter().all(|peer| peer.writes.hang());
+        !states.iter().any(is_near) || all_hang && !states.iter().any(has_it)
     }
 
     /// Whether these peers have no state with the head that the voters anchored last.
@@ -256,7 +259,7 @@ impl<'a> Holdings<'a> {
     pub fn was_owed_a_handover(&self, peers: &[&Name]) -> bool {
         let Some(newest) = self.newest().filter(|newest| newest.number > 0) else { return false };
         let stayed = newest.voters.iter().filter(|voter| peers.contains(&&voter.0) && self.keys.is_alive(voter));
-        let stayed = stayed.filter(|(name, _)| self.peers[name].started_at_s <= self.newest_at_s);
+        let stayed = stayed.filter(|(name, _)| self.peers[name].has_stayed);
         let is_sound = |peer: &Holding| peer.cuts == 0 && !peer.is_full;
         stayed.count() >= 3
             && !self.unreplaced_voters(peers).is_empty()

@@ -1,7 +1,7 @@
 //! What is let pass is counted under its own name, and what only an open bug excuses says so.
 
 use super::convergence::{leave_r_behind, link};
-use super::history::{FIVE, add_order, blackout, end, five, go_on, skip, unbacked};
+use super::history::{FIVE, add_order, ask_at_end, blackout, end, five, go_on, skip, unbacked};
 use super::*;
 use crate::record::Wait;
 
@@ -114,6 +114,17 @@ fn a_saved_checkpoint_that_an_order_gives_up_is_counted_with_that_order() {
 fn voters_who_quit_in_a_calm_and_leave_three_without_a_quorum_are_not_excused() {
     let (violations, _) = examine(&two_voters_gone(Exit::Quit, Exit::Quit).record());
     assert!(matches!(&violations[..], [it] if it.to_string().contains("without handing over")), "{violations:?}");
+}
+
+#[test]
+fn they_are_excused_if_one_of_the_three_was_away_then_and_not_if_it_restarts_later() {
+    for (quits_at_s, is_excused) in [(50.0, true), (55.0, true), (72.0, false)] {
+        let mut script = two_voters_gone(Exit::Quit, Exit::Quit);
+        script.lines.retain(|line| line.peer.as_deref() != Some("r") || !(quits_at_s..75.0).contains(&line.t));
+        script.add(quits_at_s, "r", Entry::Offline { how: Exit::Quit });
+        script.add(75.0, "r", Entry::Online);
+        assert_eq!(ask_at_end(&script, |it, online| it.was_owed_a_handover(online)), !is_excused, "{quits_at_s}");
+    }
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Nothing saved is abandoned, nobody answers from the past, and only what the record shows excuses either.
 
 use super::*;
-use crate::record::{Anchored, Line, Name, Wait};
+use crate::check::holdings::Holdings;
+use crate::record::{Anchored, History, Line, Name, Wait};
 use crate::scenario::Deed;
 
 pub(super) const FIVE: &[&str] = &["p", "q", "r", "s", "u"];
@@ -862,6 +863,28 @@ fn a_wait_for_backed_epochs_has_cause_only_while_the_best_state_in_reach_is_over
             false => assert_only(&script, CatchingUp, "waits for backed without cause"),
         }
     }
+}
+
+#[test]
+fn a_wait_for_a_few_backed_epochs_has_cause_if_the_only_dialable_disk_hangs_and_not_if_nobody_is_dialable() {
+    for has_dialable in [true, false] {
+        let (mut script, t) = backed_beyond_five(2);
+        script.all(t + 2.5, &FIVE[1..], super::convergence::link(100.0, false, false));
+        if has_dialable {
+            script.add(t + 2.6, "q", super::convergence::link(100.0, true, true));
+            script.add(t + 2.6, "q", Entry::Disturbed { deed: Deed::Stall, on: true, samples_per_s: None });
+        }
+        assert_eq!(ask_at_end(&script, |it, online| it.lack_backed(online)), has_dialable);
+    }
+}
+
+/// Asks about the peers that are online at the end.
+pub(super) fn ask_at_end(script: &Script, question: impl Fn(&Holdings, &[&Name]) -> bool) -> bool {
+    let record = script.record();
+    let history = History::of(&record);
+    let mut holdings = Holdings::new(&history);
+    record.iter().for_each(|line| holdings.follow(line));
+    question(&holdings, &Vec::from_iter(holdings.peers.iter().filter(|(_, it)| it.is_online()).map(|(name, _)| *name)))
 }
 
 #[test]
