@@ -29,6 +29,9 @@ const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS A
 const MAY_UNDO_WARRANT: &str = "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: an earlier recovery has let voters go on \
     who are out of reach now. Wait for one of them, or name it with --peer.";
 
+const MAY_TRAIN_APART: &str = "  If the absent voters come back and meet none of these peers, they may train on without what is \
+    saved from now on. That work is given up when they meet.";
+
 const MAY_SPLIT: &str = "  THE RUN MAY SPLIT IN TWO: the organiser's folder has been copied or restored, so it may have forgotten an order \
     or a recovery that the peers in reach have missed. Peers that have such a one would not follow this, and would warn. If the key \
     has signed one since, wait for a peer that has it. If the folder was only moved, run `swarmstep claim --dir DIR`.";
@@ -302,6 +305,9 @@ impl Options {
         let (run, next) = (visit.charter().run(), request.voters().map_or(&[][..], |voters| voters.list()));
         println!("A recovery of {:?}: the voters who are online hand over.", visit.charter().charter().name);
         println!("{}", risk.map_or("  Nothing that is saved is lost.", warning));
+        if visit.warrant(false).is_err() {
+            println!("{MAY_TRAIN_APART}");
+        }
         self.warn_of_revocations()?;
         println!("  The new voters: {}.", names(visit, invited, next));
         let approval = match self.ask(visit, request)? {
