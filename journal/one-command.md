@@ -52,5 +52,7 @@ So the swarm is 1.2% above their mean, which misses the aim of 1%. The compariso
 its decay began a step later, which gave it 7% more learning rate in all. A repeat without that did not finish, so how much
 of the gap is the schedule's, the codec's or chance is not known.
 
-**Not done.** A pass over the data still misses rows and repeats others, because a peer enters a moved lane at a random
-place. Curing that needs the seals to carry how far each stretch of rows has been used.
+Large data sets have since been given [passes](distinct-rows.md#passes) in place of lanes.
+
+**Stepping aside** goes by other programs' processor time, which can be read in the same way everywhere. The keyboard would take code for each desktop, which we could not try.
+It is off by default, since a machine that always runs something else, such as a second trainer, would never train. It was tested only with made-up counters.

@@ -273,6 +273,22 @@ def test_chosen_hours_may_cross_midnight():
     assert (included("22-2"), included("9:30-12"), included("0-24")) == ([0, 1, 22, 23], [10, 11], list(range(24)))
 
 
+def test_a_trainer_steps_aside_while_other_programs_are_busy_and_for_a_minute_more(tmp_path, monkeypatch):
+    clock = mock.Mock(now=0.0)
+    clock.monotonic, clock.sleep = lambda: clock.now, lambda seconds: setattr(clock, "now", clock.now + seconds)
+    monkeypatch.setattr(pauses, "time", clock)
+    # This process uses four cores. Others use a tenth of one, and one more from 100 s to 200 s.
+    whole = lambda: mock.Mock(user=4.1 * clock.now, nice=min(max(clock.now - 100, 0), 100))  # noqa: E731
+    monkeypatch.setattr("psutil.cpu_times", whole)
+    monkeypatch.setattr("psutil.Process.cpu_times", lambda _: mock.Mock(user=4 * clock.now))
+    waiter, trained = pauses.Pauses(tmp_path, None, pauses.OtherPrograms()), []
+    while clock.now < 300:
+        waiter.wait()
+        trained.append(int(clock.now))
+        clock.sleep(1)
+    assert {*range(100), *range(265, 300)} <= set(trained) and not set(range(106, 255)) & set(trained)
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="systemd is Linux's")
 def test_the_service_is_a_unit_that_systemd_accepts(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))

@@ -1,6 +1,7 @@
-"""`swarmstep pause` and `resume`, and chosen hours. Only computing stops: the peer keeps up, so going on is free."""
+"""`swarmstep pause` and `resume`, chosen hours, and stepping aside. Only computing stops: the peer keeps up."""
 
 import argparse
+import math
 import re
 import time
 from datetime import datetime
@@ -15,6 +16,9 @@ from .terminal import say
 PAUSE_FILE = "paused"
 _POLL_S = 0.25
 _MINUTES_PER_DAY = 24 * 60
+_BUSY_CORES = 0.5
+_LOOK_EVERY_S = 3
+_QUIET_S = 60
 
 
 class Hours(NamedTuple):
@@ -37,9 +41,34 @@ def hours(text: str) -> Hours:
     raise argparse.ArgumentTypeError("give two times of day, such as 22-7 or 22:30-06:45")
 
 
+class OtherPrograms:
+    """Takes the machine to be in its owner's use while other programs keep its processor busy."""
+
+    def __init__(self) -> None:
+        self._looked_at, self._others_s, self._busy_at = time.monotonic(), _others_cpu_s(), -math.inf
+
+    def are_busy(self) -> bool:
+        if (now := time.monotonic()) - self._looked_at >= _LOOK_EVERY_S:
+            before_s, self._others_s = self._others_s, _others_cpu_s()
+            if self._others_s - before_s > _BUSY_CORES * (now - self._looked_at):
+                self._busy_at = now
+            self._looked_at = now
+        return now - self._busy_at < _QUIET_S
+
+
+def _others_cpu_s() -> float:
+    """The processor time of all other processes so far. The kernel's is left out, as it has the peer's traffic."""
+    import psutil  # type: ignore[import-untyped,unused-ignore]
+
+    # Linux counts a process of lowered priority apart.
+    whole = psutil.cpu_times()
+    return float(whole.user + getattr(whole, "nice", 0) - psutil.Process().cpu_times().user)
+
+
 class Pauses(NamedTuple):
     folder: Path
     hours: Hours | None
+    others: OtherPrograms | None
 
     def wait(self) -> bool:
         """Returns once training may go on, with whether it had to wait."""
@@ -57,6 +86,8 @@ class Pauses(NamedTuple):
             return "Paused until `swarmstep resume`."
         if self.hours and not self.hours.include(datetime.now()):
             return f"Paused until {self.hours.start // 60:02}:{self.hours.start % 60:02}."
+        if self.others and self.others.are_busy():
+            return "Paused until other programs have been quiet for a minute."
         return None
 
 

@@ -21,6 +21,7 @@ from .terminal import say
 
 _SCRIPT_MODULE = "organisers_script"
 _MONTH_POLL_S = 60
+_MODELS_OPTIONS = "hours", "step_aside", "device", "batch_size", "shards", "until_epoch", "held_out"
 
 
 def make_parser() -> argparse.ArgumentParser:
@@ -35,6 +36,9 @@ def make_parser() -> argparse.ArgumentParser:
     add("--history", type=options.cap, metavar="SIZE", help="the disk for older checkpoints, or none [default: 16GB]")
     add = parser.add_argument_group("for a language model").add_argument
     add("--hours", type=pauses.hours, metavar="FROM-TO", help="compute only then, such as 22-7, in local time")
+    # It gives the owner the machine back, so turn it on for a desktop. Off because a machine that is always a little
+    # busy would never train. See journal/one-command.md.
+    add("--step-aside", action="store_true", help="do not compute while other programs use over half a core")
     add("--device", help="such as cpu or cuda:1 [default: the best that there is]")
     add("--batch-size", type=options.count, metavar="ROWS", help="[default: it finds one that fits]")
     add("--shards", action="append", metavar="PLACE", help="a folder or URL to try before the run's own")
@@ -66,7 +70,7 @@ def main(words: list[str]) -> None:
     job = description.read(preview.job)
     if isinstance(job, LanguageModel):
         extras.require(*extras.FOR_MODELS)
-    elif given.hours or given.device or given.batch_size or given.shards or given.until_epoch or given.held_out:
+    elif any(vars(given)[name] for name in _MODELS_OPTIONS):
         raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
     consent.describe(preview, job)
     settings = {
@@ -101,8 +105,9 @@ def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namesp
     folder = Path(preview.folder)
     shards = Shards(job.index, [*(given.shards or []), *job.sources], folder / "shards", given.cache)
     held_out = HeldOut(given.held_out, job, given.evaluate_every) if given.held_out else None
+    others = pauses.OtherPrograms() if given.step_aside else None
     trainer = Trainer(preview, job, shards, given.device, given.batch_size, held_out)
-    return functools.partial(trainer.train, pauses.Pauses(folder, given.hours), given.until_epoch or math.inf)
+    return functools.partial(trainer.train, pauses.Pauses(folder, given.hours, others), given.until_epoch or math.inf)
 
 
 def _script(script: Script, folder: Path) -> Callable[..., None]:
