@@ -64,6 +64,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [faulty-gradients](faulty-gradients.md) | leaving out a faulty machine, and not a hard example |
 | [unused-rows](unused-rows.md) | keeping a codec's noise out of rows that no sample uses |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
+| [one-peer-a-machine](one-peer-a-machine.md) | the ranks of a `torch.distributed` job as one peer |
 | [one-command](one-command.md) | a job in the charter, and shards of which a peer needs few |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
 | [graphics-cards](graphics-cards.md) | a sum that stays on the device, and a step that does not wait for it |

@@ -23,6 +23,7 @@ from .errors import (
 )
 
 if TYPE_CHECKING:
+    from .distributed import DistributedOptimizer as DistributedOptimizer
     from .fingerprint import save_fingerprint as save_fingerprint
     from .optimizer import Optimizer as Optimizer
     from .peer import Peer as Peer
@@ -37,6 +38,7 @@ if TYPE_CHECKING:
 
 # Imported when first asked for: torch may not be installed, and the command should not wait for numpy.
 _MODULES = {
+    "DistributedOptimizer": "distributed",
     "Optimizer": "optimizer",
     "Peer": "peer",
     "Sampler": "sampler",

@@ -233,12 +233,15 @@ class Member:
 
         That is until the organiser closes the run. If they resume it instead, this returns with `ended` false.
         """
-        while self.ended and (is_needed := self._node.is_needed_after_end()) is not False:
+        while self.ended and (is_needed := self._is_needed_after_end()) is not False:
             if is_needed:
                 signals.exit_if_terminated()
                 time.sleep(_CLOSER_POLL_S)
             else:
                 self._take_turn()
+
+    def _is_needed_after_end(self) -> bool | None:
+        return self._node.is_needed_after_end()
 
     @property
     def backed(self) -> bool:

@@ -102,8 +102,11 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._model = model
         self._dropped = 0
         self._sampler: Sampler | None = None
-        self._ranks = Ranks(model)
+        self._ranks = self._watch_ranks(model)
         self._join(invitation, False, **settings)
+
+    def _watch_ranks(self, model: nn.Module) -> Ranks:
+        return Ranks(model)
 
     def _unwrapped(self) -> "Optimizer":
         """Lightning's wrappers are subclasses that forward reads. What we wrote on one would hide the true value."""
@@ -173,9 +176,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         a tensor, a list or a `datasets.Dataset`: in place of a `Dataset` of your own, give what its rows are made from.
         """
         self = self._unwrapped()
-        self._node.use_rows(len(data))
+        check = self._use_rows(data)
         clear = functools.partial(self.zero_grad, set_to_none=False)
-        check = checks.of(self._node, self.run.fingerprint)
         sampler = Sampler(self._draw_unless_ended, clear, check, data, batch_size, batches, ahead)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
@@ -192,6 +194,10 @@ class Optimizer(Member, torch.optim.Optimizer):
             raise RunEndedError
         self.zero_grad(set_to_none=False)
         self._local.restore_buffers()
+
+    def _use_rows(self, data: Sized) -> checks.RowCheck:
+        self._node.use_rows(len(data))
+        return checks.of(self._node, self.run.fingerprint)
 
     @property
     def grad_scale(self) -> torch.Tensor | None:

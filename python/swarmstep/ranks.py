@@ -7,6 +7,7 @@ right, and so is a job with one `Optimizer`, whose rank counts all ranks' sample
 
 import gc
 import time
+import weakref
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NoReturn
 
@@ -19,6 +20,8 @@ from .errors import ModelMismatchError
 
 PATIENCE_S = 5.0
 """How long a rank waits to hear from others that have just taken part in a collective call with it."""
+
+_unmixed: "weakref.WeakSet[nn.Module]" = weakref.WeakSet()
 
 
 def refuse_shards(model: nn.Module) -> None:
@@ -100,14 +103,7 @@ class Ranks:
         return [rank for rank in others if self._store.check([f"optimizer/{rank}"])]
 
     def _find_wrappers(self) -> None:
-        ours = set(map(id, self._model.parameters()))
-        # A module does not know what wraps it.
-        wrappers = [it for it in gc.get_objects() if issubclass(type(it), nn.parallel.DistributedDataParallel)]
-        groups = [
-            ("DistributedDataParallel averages gradients", it.process_group)
-            for it in wrappers
-            if hasattr(it, "reducer") and ours.intersection(map(id, it.parameters()))
-        ]
+        groups = [("DistributedDataParallel averages gradients", it.process_group) for it in _wrappers_of(self._model)]
         groups += [
             ("SyncBatchNorm mixes batches", it.process_group or dist.group.WORLD)
             for it in self._model.modules()
@@ -149,6 +145,42 @@ class Ranks:
         return gradient
 
 
+class UnmixedRanks(Ranks):
+    """Ranks that are one peer. Their optimizer adds the gradients up, so `DistributedDataParallel` must not."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model, self._has_stepped, self._was_mixed = model, False, False
+        self.unmix()
+
+    def unmix(self) -> bool:
+        """Stops the averaging in any new wrapper of the model, and says whether there was one."""
+        # Some builds of PyTorch have no `distributed`.
+        from torch.distributed.algorithms.ddp_comm_hooks.debugging_hooks import noop_hook
+
+        refuse_shards(self._model)
+        if any(isinstance(it, nn.SyncBatchNorm) for it in self._model.modules()):
+            raise ModelMismatchError("SyncBatchNorm mixes batches between ranks: use BatchNorm, which the run averages")
+        wrappers = [it for it in _wrappers_of(self._model) if it not in _unmixed]
+        for wrapper in wrappers:
+            wrapper.register_comm_hook(None, noop_hook)
+            wrapper.broadcast_buffers = False
+            _unmixed.add(wrapper)
+        return bool(wrappers)
+
+    def check(self) -> None:
+        self._was_mixed, self._has_stepped = not self._has_stepped and self.unmix(), True
+
+    def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
+        return self._was_mixed
+
+
+def _wrappers_of(model: nn.Module) -> list[Any]:
+    ours = set(map(id, model.parameters()))
+    # A module does not know what wraps it.
+    wrappers = [it for it in gc.get_objects() if issubclass(type(it), nn.parallel.DistributedDataParallel)]
+    return [it for it in wrappers if hasattr(it, "reducer") and ours.intersection(map(id, it.parameters()))]
+
+
 def _wait_for(condition: Callable[[], bool]) -> bool:
     deadline = time.monotonic() + PATIENCE_S
     while not (is_met := condition()) and time.monotonic() < deadline:
@@ -158,6 +190,6 @@ def _wait_for(condition: Callable[[], bool]) -> bool:
 
 def _refuse(cause: str) -> NoReturn:
     raise ModelMismatchError(
-        f"{cause}, and each rank is a peer, so an epoch would have rows and states that it does not name: let each "
-        "process train on its own, with its own folder and data, and the swarm does the averaging"
+        f"{cause}, and each rank is a peer, so an epoch would have rows and states that it does not name: use "
+        "swarmstep.DistributedOptimizer, or let each process train on its own, with its own folder and data"
     )

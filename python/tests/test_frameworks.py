@@ -40,6 +40,7 @@ class Job:
     precision: str = "no"
     resumes: bool = False
     workers: int = 0
+    ranks: int = 1
     model: torch.nn.Module = field(default_factory=llama)
     rates: list = field(default_factory=list)
 
@@ -136,6 +137,7 @@ def with_lightning(job, left_out=()):
         plugins=scaled,
         gradient_clip_val=1.0,
         accelerator="cpu",
+        devices=job.ranks,
         logger=False,
         enable_checkpointing=False,
         enable_progress_bar=False,

@@ -46,7 +46,9 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             batch_size = plain_batch_size(theirs := objects[loaders[0]])
             swarm = self._joiner.join(objects[models[0]], self.num_processes)
             ours[optimizers[0]] = swarm
-            ours[loaders[0]] = Loader(swarm, theirs, batch_size, self.gradient_accumulation_steps, self._rows)
+            ours[loaders[0]] = Loader(
+                swarm, theirs, batch_size, self.gradient_accumulation_steps, self._rows, self.num_processes
+            )
         return super().prepare(*ours, device_placement=device_placement)
 
     def prepare_data_loader(self, data_loader: Any, device_placement: bool | None = None, **keywords: Any) -> Any:

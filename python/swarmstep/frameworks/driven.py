@@ -9,7 +9,8 @@ import torch
 from torch import nn
 from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSampler, SequentialSampler
 
-from ..errors import DataSetError, ModelMismatchError
+from ..distributed import DistributedOptimizer
+from ..errors import DataSetError
 from ..member import Invitation, Settings
 from ..optimizer import Optimizer
 
@@ -70,6 +71,10 @@ class DrivenOptimizer(Optimizer):
         self._given, self._backwards, self._loss = 0, 0, None
 
 
+class _DrivenRank(DrivenOptimizer, DistributedOptimizer):
+    """The same, in a job of several processes."""
+
+
 @dataclass
 class Joiner:
     """Joins once the framework has the model ready."""
@@ -85,17 +90,13 @@ class Joiner:
         return self._joined[1]
 
     def join(self, model: nn.Module, processes: int) -> DrivenOptimizer:
-        if processes > 1:
-            raise ModelMismatchError(
-                f"this job has {processes} processes, which would mix their gradients: start one for each graphics "
-                "card, with no launcher and a folder of its own, and the swarm does the averaging"
-            )
         if self._joined is not None and self._joined[0] is model and self.optimizer._node.is_open():
             self.optimizer.restore()
             return self.optimizer
         if self._joined is not None:
             self.optimizer.close()
-        self._joined = model, DrivenOptimizer(model, self.invitation, **self.settings or {})
+        kind = DrivenOptimizer if processes == 1 else _DrivenRank
+        self._joined = model, kind(model, self.invitation, **self.settings or {})
         return self.optimizer
 
 
@@ -103,11 +104,18 @@ class Loader(DataLoader[Any]):
     """Like the user's own, but of rows that no other peer is using. A pass is as long, rounded up to whole steps."""
 
     def __init__(
-        self, optimizer: DrivenOptimizer, like: DataLoader[Any], batch_size: int, accumulation: int, rows: Sized | None
+        self,
+        optimizer: DrivenOptimizer,
+        like: DataLoader[Any],
+        batch_size: int,
+        accumulation: int,
+        rows: Sized | None,
+        ranks: int = 1,
     ) -> None:
+        """A pass of `like` is shared among so many `ranks`."""
         if isinstance(like.dataset, IterableDataset):
             raise DataSetError("a stream's rows cannot be shared out: use a data set with a length, or a plain loop")
-        self._optimizer, self.length = optimizer, -(-len(like) // accumulation) * accumulation
+        self._optimizer, self.length = optimizer, -(-len(like) // (accumulation * ranks)) * accumulation
         self.prepare: Callable[[Any], Any] | None = None
         sampler = optimizer.sampler(like.dataset if rows is None else rows, batch_size, batches=self.length)  # type: ignore[arg-type]
         settings = {name: getattr(like, name) for name in _LOADERS_SETTINGS.split()}

@@ -25,6 +25,8 @@ class Trainer(lightning.Trainer):
     ) -> None:
         self._joiner = Joiner(invitation, peer)
         theirs = [callbacks] if isinstance(callbacks, lightning.Callback) else callbacks or []
+        # The swarm gives each rank its rows.
+        keywords["use_distributed_sampler"] = False
         super().__init__(callbacks=[_Peer(self._joiner, rows, until_epoch), *theirs], **keywords)
 
     @property
@@ -46,7 +48,9 @@ class _Peer(lightning.Callback):
         source = trainer.fit_loop._data_source
         batch_size = plain_batch_size(theirs := source.dataloader())
         swarm = self._joiner.join(pl_module, trainer.world_size)
-        source.instance = Loader(swarm, theirs, batch_size, trainer.accumulate_grad_batches, self._rows)
+        source.instance = Loader(
+            swarm, theirs, batch_size, trainer.accumulate_grad_batches, self._rows, trainer.world_size
+        )
         trainer.optimizers = [swarm]
         for config in trainer.lr_scheduler_configs:
             config.scheduler, config.reduce_on_plateau = RunsSchedule(swarm), False

@@ -26,6 +26,8 @@ class Trainer(transformers.Trainer):
         self._joiner, self._rows = Joiner(invitation, peer), rows
         # The swarm gives a resumed job new rows anyway.
         self.args.ignore_data_skip = True
+        # Each rank's batch is weighed by its own tokens.
+        self.args.average_tokens_across_devices = False
         self.add_callback(_Stopper(self._joiner, until_epoch))
 
     @property

@@ -1,0 +1,95 @@
+"""Two ranks that are one peer train as one process would on the seals' rows. This file is their program too."""
+
+import os
+import sys
+import warnings
+from pathlib import Path
+
+import pytest
+import swarmstep
+import test_frameworks
+import torch
+import torch.distributed as dist
+from runs import ON_LOOPBACK, PATIENCE_S
+from test_frameworks import BATCH, DATA, Job, assert_is_sgd, begin, llama
+from torch.utils.data import DataLoader
+
+
+def with_a_plain_loop(job):
+    """Rank 1 has larger batches. One of them is NaN, one is left out, and one is computed on edited parameters."""
+    rank, model = dist.get_rank(), torch.nn.parallel.DistributedDataParallel(job.model)
+    optimizer = swarmstep.DistributedOptimizer(model, **job.peer)
+    for number, batch in enumerate(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH + rank, batches=30))):
+        if (rank, number) == (1, 12):
+            job.model.lm_head.weight.data.neg_()
+        (loss := model(**batch).loss).backward()
+        if (rank, number) == (1, 4):
+            job.model.lm_head.weight.grad[0, 0] = torch.nan
+        optimizer.skip() if (rank, number) == (1, 8) else optimizer.step(loss=loss)
+    return optimizer
+
+
+def until_the_end(job):
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)):
+        job.model(**batch).loss.backward()
+        optimizer.step()
+    assert optimizer.ended and optimizer.epoch == 3
+    return optimizer
+
+
+def without_a_run(job):
+    return swarmstep.DistributedOptimizer(job.model, "no invitation", **ON_LOOPBACK)
+
+
+def start(office, monkeypatch, loop):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if os.uname().sysname == "Linux" else "lo0")
+    return [office.spawn(sys.executable, __file__, loop, rank, office.folder, stdout=None) for rank in (0, 1)]
+
+
+@pytest.mark.parametrize("loop", ["with_a_plain_loop", "with_trainer", "with_accelerate", "with_lightning"])
+def test_both_ranks_batches_count_by_their_tokens_and_both_get_the_runs_parameters(office, monkeypatch, loop):
+    original = begin(office)
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)] == [0, 0]
+    first, second = (torch.load(office.folder / f"report-{rank}") for rank in (0, 1))
+    assert all(torch.equal(values, second["model"][name]) for name, values in first["model"].items())
+    (model := llama()).load_state_dict(first["model"])
+    assert_is_sgd(original, model, first["epochs"], 1e-4)
+    counted = {tuple(DATA[row]["input_ids"].tolist()) for rows, _ in first["epochs"].values() for row in rows}
+    assert all(len(counted & set(map(tuple, it["texts"]))) > len(counted) / 3 for it in (first, second))
+    assert first["drops"] == (["not_finite"] if loop == "with_a_plain_loop" else [])
+
+
+def test_every_ranks_loop_ends_with_the_run(office, monkeypatch):
+    office.init(llama(), '[schedule]\ndecay = "linear"\ndecay_epochs = 3\n', rows=len(DATA))
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "until_the_end")] == [0, 0]
+
+
+def test_every_rank_learns_that_the_run_cannot_be_joined(office, monkeypatch):
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "without_a_run")] == [3, 3]
+
+
+def main(loop, rank, folder):
+    os.environ |= {"RANK": rank, "LOCAL_RANK": rank, "WORLD_SIZE": "2", "LOCAL_WORLD_SIZE": "2"}
+    os.environ |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "0"}
+    dist.init_process_group("gloo", (folder / "meeting").as_uri(), world_size=2, rank=int(rank))
+    warnings.simplefilter("ignore")
+    job, texts = Job(None, steps=12, accumulation=2, ranks=2), []
+    job.peer, job.out = ON_LOOPBACK | {"folder": folder / "run" / "first-peer"}, folder / "out"
+    job.model.model.embed_tokens.register_forward_pre_hook(lambda _, inputs: texts.extend(inputs[0].tolist()))
+    try:
+        swarm = (vars(test_frameworks) | globals())[loop](job)
+    except swarmstep.InvitationError:
+        sys.exit(3)
+    with swarm:
+        report = {"model": job.model.state_dict(), "texts": texts}
+        if rank == "0":
+            seals = [seal for seal in swarm.seals() if seal.contributions and seal.epoch <= swarm.epoch]
+            rows = [swarm.rows_of(at for one in seal.contributions for at in one.ids) for seal in seals]
+            report["epochs"] = {seal.steps: (own, seal.loss) for seal, own in zip(seals, rows, strict=True)}
+            report["drops"] = sorted(swarm.status()["drop_reasons"].keys() - {"missed_epoch"})
+    torch.save(report, folder / f"report-{rank}")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1], sys.argv[2], Path(sys.argv[3]))
