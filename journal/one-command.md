@@ -49,8 +49,10 @@ counted 159, 161 and 162 samples.
 | one process, three seeds | 2.618, 2.595, 2.607 |
 
 So the swarm is 1.2% above their mean, which misses the aim of 1%. The comparison has a flaw that favours the one process:
-its decay began a step later, which gave it 7% more learning rate in all. A repeat without that did not finish, so how much
-of the gap is the schedule's, the codec's or chance is not known.
+its decay began a step later, which gave it 7% more learning rate in all.
+
+`python -m bench.finetune` repeats it with equal schedules, and 192 held-out rows. From 3.295 the swarm reached 2.469 in one
+run, and one process 2.445, 2.446 and 2.438. That is 1.07% above their mean, and still a miss.
 
 Large data sets have since been given [passes](distinct-rows.md#passes) in place of lanes.
 
