@@ -53,8 +53,22 @@ which the organiser stops sending once they are confirmed. Of the first 216 seed
 | a real trainer that stood still | It is always forecast to need as long again, so no seal came, and the command waited for ever | A close that is over a minute off is given up |
 | Python | A batch that missed its epoch was let go only at the next batch, and a halted run has none, so `step()` hung | The node lets it go at once |
 
+Two further ranges, from 300 and (with `--one-state`) from 500, were stopped before their ends, on 1f264f75. Four seeds had failed by then:
+
+| seed of that range | what the checker said | |
+| --- | --- | --- |
+| 572 | A saved checkpoint was deleted. Two branches had each paused by a skip on one state, and the loser's holders deleted their files of it. The saved one's five holders kept theirs | Such a twin is now kept |
+| 313, 352 | A wait for a newer state had no cause, at the instant of the anchor that ended it, 30 ms and 4 ms before the peer said so | Not mended. No link to amendments was found |
+| 568 | A peer with a replaced disk told epoch 6, after 7 on a branch of its own | Not traced |
+
+Seeds 700 to 799 passed on a later commit, with overlapping rounds.
+
+Five PyTorch peers, of which one was killed every 10 or 18 s, went through a new rate, codec, target and clipping, a pause, a rate of 0.3, a rollback, a cool-down and `--close`, once with AdamW and once with Muon.
+All five finished with the bits of the last file of `export --follow`. Each `amend` took 6 to 9 s, with epochs of about a second.
+
 ## What is left
 
 - Two copies of the organiser's folder can each sign a list. The anchored one counts. If a rollback then goes back beyond both, a peer that slept with the other may get that sealed first. `amend` then shows what is left out.
 - A peer cannot tell that the organiser has signed something of which it has not heard, so a cut-off branch goes on under the old settings, or past a pause, until it meets the others.
+- A trainer that is away at the end waits for a quorum, like any peer that starts, if the others have all left without `stay()`.
 - The sampler's heuristics for leaving a lane keep the first target.

@@ -579,3 +579,4 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `was_owed_a_handover` leaves out only voters who were offline within 20 s after the anchor. `lack_backed` needs a dialable peer whose disk hangs | The first left out any voter who restarted later, and the second was true with nobody dialable | Stricter, and each has a new test | Not reviewed |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up` allows no late save again | It had been loosened | As strict as at first. LATE 16 is not fixed: it no longer shows on these seeds | Not reviewed |
 | `preshuffled_rows_are_read_in_order…` has a target of 11, not 4 | It is about lanes, which a data set of over 100 targets no longer has | The same assertions. `a_pass_draws_no_row_twice_though_none_is_used…` covers large data sets | Not reviewed |
+| The example `later_version`, which `test_another_protocol_version` runs, says that it speaks only version 65535 | Its old word, all ones, now stands for every version | The same test and assertion | Not reviewed |

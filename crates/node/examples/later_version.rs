@@ -31,7 +31,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
 async fn answer(socket: TcpStream, noise: noise::Config, welcome: &Answer) -> Result<(), Box<dyn Error>> {
     let (name, socket) = multistream_select::listener_select_proto(socket.compat(), noise.protocol_info()).await?;
     let (_, mut stream) = noise.upgrade_inbound(socket, name).await?;
-    stream.write_all(&door::encode(u32::MAX, welcome)).await?;
+    stream.write_all(&door::encode(door::versions(0xffff, 0xffff), welcome)).await?;
     stream.flush().await?;
     futures::io::copy(stream, &mut futures::io::sink()).await?;
     Ok(())

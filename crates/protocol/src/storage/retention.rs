@@ -89,6 +89,17 @@ impl Checkpoints {
         let mut kept = self.needed(&anchor.body, tip);
         kept.extend(pinned.map(|pinned| pinned.rank).into_iter().chain(self.journal.base().filter(|_| holds)));
         kept.extend(&self.lent);
+        // Two branches that halt by a skip each make a checkpoint of one state. The other's file is a copy of what is saved.
+        let is_twin =
+            |seal: &&Seal| (seal.epoch, seal.state_root()) == (anchor.body.floor.rank.epoch, anchor.body.floor.state);
+        kept.extend(
+            self.stored
+                .values()
+                .map(|stored| &stored.seal)
+                .filter(is_twin)
+                .map(|seal| seal.rank())
+                .filter(|&rank| rank != anchor.body.floor.rank),
+        );
         // Epochs may have been backed on this disk's word, even if it is no longer a holder's or is writing a newer base.
         let bases = self.bases_beyond(anchor.body.floor.rank, tip);
         kept.extend(&bases);

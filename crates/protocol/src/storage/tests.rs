@@ -102,6 +102,17 @@ fn an_unsaved_checkpoint_of_another_branch_is_deleted_once_no_anchor_can_name_it
 }
 
 #[test]
+fn another_branchs_checkpoint_of_the_saved_state_stays_until_a_later_one_is_saved() {
+    let seals = history(30);
+    let twin = sealed(Body { state: seals[20].state.clone(), ..closing(&seals[19], 5, &chunks(-1.0)) });
+    for (floor, stays) in [(20, true), (30, false)] {
+        let mut checkpoints = holding([&twin], 0);
+        checkpoints.delete_superseded(&mut anchored(&[&seals[floor]], 3), &seals[floor], None, true);
+        assert_eq!(checkpoints.holds(&twin.checkpoint()), stays);
+    }
+}
+
+#[test]
 fn three_rollback_targets_stay_spread_over_the_runs_life_as_it_grows() {
     let seals = history(2000);
     let (mut cx, mut checkpoints) = (anchored(&[], 3), holding([], 3));
