@@ -33,6 +33,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [protocol-layers](protocol-layers.md) | folders that import only downward, and the old words beside the new |
 | [short-uplinks](short-uplinks.md) | holding a seal by the stragglers' own account, where dialable uplinks are scarce |
 | [everybody-journals](everybody-journals.md) | restarts and power cuts without a download, and what that writes to a disk |
+| [a-month](a-month.md) | 200,000 simulated epochs with nights and blackouts, and what still grows |
 | [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |
 | [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
 | [real-machines](real-machines.md) | the faults that only a hundred machines showed |
