@@ -604,3 +604,32 @@ The check compared each peer with the others, who in this case have bad batches 
 [Its replacement](changed-tests.md#since-5a969e5) holds on all three records, and so did one play of the new case `torch-nan-batches`.
 
 `two-organiser-folders` and `steward-restored-after-a-warrant` were rewritten, and each held in one play. So LOST 29 is checked again.
+
+## Amendments, journals, factors and holes
+
+On 2027-01-08, by somebody who wrote none of that code. The builds were optimised development builds, on 32 cores. Storms lasted 80 or 90 s, and no case was played again on its seed with the same optimizer.
+
+| build, seeds, load | optimizer | held | failed |
+| --- | --- | --- | --- |
+| ee0e2bdf, 10101, 170 to 260 | SGD | `paused-and-ended`, `amended-rollback`, `amended-storm` | `amended-blackouts` (the rig) |
+| | Muon | | `dense-storm` (WRONG 9, and a wrong bound), `power-cuts` (LIMIT 11) |
+| 01ee01c6, 10202 to 10204, 95 to 225 | SGD | `amended-recovery`, `amended-owners`, `long-uploads`, `punched-storm`, `rolling-upgrade`, `storm`, `owners-storm` | `punched-storm` (the rig), `amended-blackouts` (LIMIT 11) |
+| | Muon | `dense-storm`, `paused-and-ended`, `amended-rollback`, `punched-storm`, `long-uploads` | `power-cuts` (LIMIT 11, WRONG 9, the download), `amended-storm` (WRONG 9) |
+
+**No run lost a save or a confirmed amendment, or had a wrong update.**
+
+| failure | what the record shows |
+| --- | --- |
+| **The download, which is new** | A peer restarts, catches up by replay, and stores checkpoint 12. After the next blackout it downloads that checkpoint again, and rewrites the file. That was so of all three such peers in two runs. It answered as soon as the others, on fast links. The cause was not traced |
+| LIMIT 11 | One disk of seven or eight is emptied in a blackout. All are online, and all wait the minute for that voter: first answers came after 65 to 73 s |
+| WRONG 9 | After a pause of 0.02 to 0.6 s amid a batch, a client's epoch was backed and one behind a saved checkpoint |
+| The rig | Its files were replaced while `amended-blackouts` ran. The first `punched-storm` said that it had tested nothing, as only 0.1 MB went through holes. It now has fewer dialable peers and a larger update |
+| A wrong bound | `dense-storm` first demanded 0.15 of Muon's exact step, a guess, and `1of64+` gave 0.11 to 0.14. The documented variance predicts 0.11. The bound is now 0.8 of that prediction, which is 0.36 at one bit. **It was changed after it failed, and nobody else has checked it** |
+
+**The usual ledger gets no factors,** since a chunk of it has 315 bytes for them and one row's takes 2,100. So `dense-storm` has 104 matrices of 128 by 256. Most are stepped by an Adam with no memory and a huge `eps`, which is linear.
+Least squares then finds each large contribution at 1.00 to 1.02 of its due, in its factors and in the rest, and small ones within their error.
+Of Muon's exact step, the coded one has 0.73 with `1bit+`, 0.66 with `1of4+`, and 0.41 with `fitted` at one bit.
+
+**`amend` leaves out a value that is in force already,** as its source shows. So a value that is named for a later epoch does not come back there if another amendment changes it sooner. The difference that it shows is true.
+
+**Not tried:** several groups, real NATs, a power cut that loses unsynced writes, journals under AdamW, an offline key, `export --follow`, and most of `after-fixes`.
