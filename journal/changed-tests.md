@@ -559,6 +559,14 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | That check lets a NaN batch of weight 0 count (b778ebdc), which was changed after it failed | docs/python.md says that such a batch's rows count | The mean must still be exact | Read once, with no objection |
 | `check/holdings.rs` and `fuzz/coverage.rs` follow warrants, confirmations and marked votes (4762601f, 911bc417, ed5517cc) | The rules for a quorum had changed | No: `was_owed_a_handover` and `lack_backed` excused too much | See their own row |
 | `with_the_defaults_a_codes_error_does_not_pile_up` is new. It has the bound of `what_a_code_leaves_out_is_sent_later`, which left the defaults in a1000536, and 300 steps for 100 | No: it had failed at 0.0604 against 0.06 | Not quite. The code's lag counts for a third as much, and what is never sent counts in full | It covers the defaults again, and would fail without error feedback. Still easier than the test that failed |
+| `two-organiser-folders` cuts eight peers into four and four, and demands both refusals by their reasons | With five and seven, the first warrant is refused since WRONG 49. With seven and five (73e05f54), the second was refused for its number alone | Stricter: either half is enough for a warrant, and the old case did not read the refusals | Not reviewed |
+| `steward-restored-after-a-warrant` gets its warrant with `--force`, and demands that it is one | `recover` no longer signs for one of three, so the case was stuck before its fault | The same faults and checks as when it found LOST 29 | Not reviewed |
+| `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | Not reviewed |
+| Three unit tests of `dropouts.rs` count three setbacks in one round where they counted two dropouts in 20 s, and five for few owners in any run | [The rule changed](uneven-swarms.md#churn) | They pin the new rule as closely. No test of a swarm changed | Not reviewed |
+| The simulator ends a leaving peer after 8 s if it is still writing a state that takes longer than that (over 2.4 GB), and no longer halts at 30 s | `swarmstep join` does so, and the peer loses that write | For smaller states, and with no such write pending, it halts as before | Not reviewed |
+| The checker takes a seal's amended target and checkpoint interval in place of the first ones (`check/seals.rs`, `check/convergence.rs`) | Amendments change them | The same in every run without one. The simulator's audit works the amended target out by itself, and now binds each step's rates and clipping too | Not reviewed |
+| `restarted_peers_answer_within_a_minute_of_their_only_servers_return`, which is expected to fail, searches 100 seeds in place of 20 | LATE 47 showed in only seeds 4 and 8 (61 and 63 s), so a few more control messages hid it (57 s at worst) | Stricter: the same faults and limit, on the same seeds and more | Not reviewed |
+| `with_the_defaults_a_codes_error_does_not_pile_up` is new. It has the bound of `what_a_code_leaves_out_is_sent_later`, which left the defaults in a1000536, and 300 steps for 100 | No: it had failed at 0.0604 against 0.06 | Not quite. The code's lag counts for a third as much, and what is never sent counts in full | Not reviewed |
 | `two-organiser-folders` cuts eight peers into four and four, and demands both refusals by their reasons | With five and seven, the first warrant is refused since WRONG 49. With seven and five (73e05f54), the second was refused for its number alone | Stricter: either half is enough for a warrant, and the old case did not read the refusals | Stricter |
 | `steward-restored-after-a-warrant` gets its warrant with `--force`, and demands that it is one | `recover` no longer signs for one of three, so the case was stuck before its fault | The same faults and checks as when it found LOST 29 | As strict. It records no early recovery, so `--force` excuses no loss |
 | `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | **Weaker in `torch-storm`.** The old margin was within chance, but the check had also found a real slowness of `step()`. The new one passed a peer none of whose batches counted. Tightened: with no sound peer, each must reach half the share of its own kind. One thread is a lighter workload, so no case would notice that slowness coming back |

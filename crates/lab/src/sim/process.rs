@@ -96,6 +96,10 @@ impl Process {
         }
     }
 
+    pub fn is_storing_state(&self) -> bool {
+        self.disk_work.iter().flatten().any(|(_, work)| matches!(work, DiskWork::Write(_, Write::Store(_))))
+    }
+
     /// The time as the protocol sees it.
     pub fn time(&self, now: Duration) -> Time {
         Time(now - self.started_at)

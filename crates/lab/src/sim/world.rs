@@ -338,7 +338,8 @@ impl<'a> World<'a> {
         for index in 0..self.machines.len() {
             let machine = &mut self.machines[index];
             let has_lingered = |limit| machine.leaving_since.is_some_and(|since| self.now > since + limit);
-            if (machine.disk.faults.ordered.stalled || is_too_large) && has_lingered(LEAVING_LIMIT) {
+            let is_still_storing = || is_too_large && machine.process.as_ref().is_some_and(|it| it.is_storing_state());
+            if has_lingered(LEAVING_LIMIT) && (machine.disk.faults.ordered.stalled || is_still_storing()) {
                 self.stop(index, false)?;
                 continue;
             }
