@@ -403,7 +403,9 @@ impl Peer {
         self.anchoring.set_records(cx, self.checkpoints.records());
         // After a blackout or a cut, it may be that nobody who can be dialled has the state.
         let stalled = self.round.iter().filter(|_| self.exchange.has_stalled(cx, HEARTBEAT));
-        let hidden: Vec<Contact> = stalled.flat_map(Round::hidden_donors).collect();
+        // And in a crowd of newcomers, the dialable uplinks are too few for all who cannot be dialled.
+        let punched = self.round.iter().filter(|_| guest).flat_map(|it| &it.mates).filter(|it| it.address.is_none());
+        let hidden: Vec<Contact> = stalled.flat_map(Round::hidden_donors).chain(punched.copied()).collect();
         self.exchange.sweep(cx, &self.uplink, |cx| {
             let hidden = hidden.choose(&mut cx.rng).filter(|_| cx.rng.random());
             hidden.copied().or_else(|| pick_donor(cx, tip, plan))
