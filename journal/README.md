@@ -83,6 +83,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | --- | --- |
 | [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
 | [keepers](keepers.md) | how owners keep shards of the optimizer from round to round, and what their loss costs |
+| [uneven swarms](uneven-swarms.md) | servers among homes, an exodus, a crowd and deaths: what each costs, and what was changed |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |
 | [factors](factors.md) | sending a matrix's strong directions apart, and the codes' noise on real models |
