@@ -62,6 +62,20 @@ Turns in bytes for all were not run again. With no fibre, a lone newcomer would 
 A newcomer now also fetches the state from those to whom it has punched. The last undialable cable, VDSL and DSL came in after 213, 283 and 406 s, against 249, 347 and 461 s.
 But the median wait rose from 106 s to 115 s, and the last undialable fibre's from 115 s to 148 s.
 
+## On new seeds
+
+After is 01ee01c6 with the punched donors, so it also has punching, the overlapped round, groups of 64 and the `factored` codec. Five seeds of each were planned, and the machine had no time for them.
+
+| | seeds | at 1dba4433 | after |
+| --- | --- | --- | --- |
+| servers: % of compute | 11, 12, 13 | 96, 94, 95 | 95, 95, 96 |
+| % of the worst class's samples | 11, 12 | 90, 86 | **68**, 94 |
+| the fibre goes to bed: longest epoch, s | 11, 12, 13 | 88, 96, 81 | **121**, 91, 89 |
+| thin links: % of compute | 11, 12, 13 | 84, 78, 89 | 87, 87, 91 |
+| 1.3 billion: % of compute | 11, 12 | 80, 75 | 82, 80 |
+| deaths: longest epoch, s | 11, 13 | 45, 49 | 30, 48 |
+| launch day: longest epoch, s; late newcomers | 1 | 176; 46 | 153; 45 |
+
 ## Wrong guesses
 
 - That the servers would crowd the homes out. Quotas and fitted formats had mended that. The loss was in the weights, which no report shows.
@@ -73,4 +87,5 @@ But the median wait rose from 106 s to 115 s, and the last undialable fibre's fr
 - **A crowd breaks promise 4,** which allows for a newcomer's link but not for its donors'. And those who have caught up stand idle until the next seal seats them.
 - **An exodus takes one long epoch.** Peers compute for the next epoch until the round is given up, 13 s after its leaders froze. Chunks that were on their way to frozen owners also make a sender
   take its own link for choked, and sound owners are then evicted as collapsed. In the worst run, three of five dialable cable peers missed the view change too.
+- **Beside servers, sound owners are evicted as stuck,** on seed 11 in six epochs running. Seed 1 had none with groups of 32. We guess that the fast links' burst swamps a weak downlink, and did not trace it.
 - **Muon binds a small swarm with a large model.** At 2 billion parameters, the dialable peers among 24 need 35 s of a 116 s epoch. Undialable keepers would halve that, and were not built.
