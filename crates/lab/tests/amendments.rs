@@ -67,6 +67,25 @@ fn a_run_that_halts_between_two_checkpoints_saves_its_last_state() {
     }
 }
 
+/// A state takes four epochs to write, so the holders leave most checkpoints out.
+#[test]
+fn a_run_that_ends_on_a_checkpoint_that_slow_disks_left_out_saves_it() {
+    let text = "seed = 1\nduration_s = 130
+        run = { target_samples = 120, padding_mb = 1200, padding_optimizer = 'adamw', codec = 'rot1-1', checkpoint_every = 1 }
+        class = [{ name = 'lab', count = 5, samples_per_s = 8, up_mbit = 10000, down_mbit = 10000, latency_ms = 1 }]";
+    for at_s in [50.0, 53.0, 56.0] {
+        let stop = format!("event = [{{ at_s = {at_s}, do = 'slow', count = 5, factor = 1000 }}]");
+        let options = Options {
+            interventions: vec![amend(at_s + 4.0, Change::Halt(Some(Halt::Ended)), 1)],
+            ..Options::default()
+        };
+        let played = sim::play(&Scenario::parse(&format!("{text}\n{stop}"), &[]).unwrap(), &options);
+        let last = &seals(&played)[0];
+        assert!(!last.is_step() && last.amendments == 1 && last.closed > 8, "the end is a skip");
+        assert!(is_saved(&played, last), "update {}", last.closed);
+    }
+}
+
 #[test]
 fn a_paused_run_goes_on_when_it_is_resumed() {
     let plan = [amend(8.0, Change::Halt(Some(Halt::Paused)), 1), amend(150.0, Change::Halt(None), 1)];

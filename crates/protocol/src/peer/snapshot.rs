@@ -87,7 +87,12 @@ impl Peer {
     /// Its place in its round, which it has whenever it is asked to compute.
     pub fn seating(&self) -> Option<Seating> {
         let round = self.round.as_ref()?;
-        Some(Seating { parent: round.parent.clone(), roster: round.plan.roster.clone(), seat: round.seat?.0 as usize })
+        Some(Seating {
+            parent: round.parent.clone(),
+            roster: round.plan.roster.clone(),
+            seat: round.seat?.0 as usize,
+            target: self.cx.charter.target,
+        })
     }
 
     /// The charter with the settings of its round.

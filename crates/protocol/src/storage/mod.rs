@@ -99,6 +99,8 @@ pub(crate) struct Checkpoints {
     attended: Option<Hash>,
     tidied: AnchorId,
     disk_failed_at: Option<Time>,
+    /// The newest checkpoint whose state this peer has had.
+    last_due: Option<Seal>,
     /// See [`Start::history_bytes`](crate::Start::history_bytes).
     history_bytes: u64,
     /// See [`Event::Capacity`](crate::Event::Capacity).
@@ -250,6 +252,9 @@ impl Checkpoints {
         self.wear.was_full |= replica.mark.has_failed();
         if let Some(held) = replica.held().filter(|held| held.seal.epoch.0 > 0 && !self.is_reading()) {
             let is_new = self.attended.replace(held.seal.hash()) != Some(held.seal.hash());
+            if is_new && held.seal.is_checkpoint() {
+                self.last_due = Some(held.seal.clone());
+            }
             if is_holder && (is_new || has_new_holders) {
                 if is_new && held.seal.is_checkpoint() {
                     self.stride.on_due();
@@ -319,6 +324,17 @@ impl Checkpoints {
         let is_checkpoint = seal.is_checkpoint() && self.has_room(cx, seal) && has_time;
         if is_checkpoint {
             self.store(cx, seal, &held.state, true);
+        }
+        // A run may halt on a checkpoint that this peer has left out, and no later one will make up for it.
+        let is_last = |due: &Seal| {
+            seal.halt().is_some()
+                && !seal.is_checkpoint()
+                && (due.closed, due.state_root()) == (seal.closed, seal.state_root())
+        };
+        if let Some(due) = self.last_due.clone().filter(is_last)
+            && self.has_room(cx, &due)
+        {
+            self.store(cx, &due, &held.state, true);
         }
         self.journal(cx, held, is_checkpoint, exchange);
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::types::ids::{Epoch, PeerKey};
+use crate::types::ids::{Epoch, PeerKey, Samples};
 use crate::types::roster::{Member, Roster};
 use crate::types::seal::Seal;
 
@@ -18,6 +18,8 @@ pub struct Seating {
     pub(crate) parent: Seal,
     pub(crate) roster: Roster,
     pub(crate) seat: usize,
+    /// That of the round, which an amendment may have changed.
+    pub(crate) target: Samples,
 }
 
 impl Seating {

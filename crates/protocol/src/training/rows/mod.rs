@@ -126,6 +126,8 @@ impl Rows {
 
     /// The peer has been handed a batch with this tag.
     pub fn begin(&mut self, tag: Epoch, seating: &Seating) {
+        self.target = seating.target;
+        self.pass = self.pass.take().and_then(|pass| pass.with_target(seating.target));
         if let Some(pass) = &mut self.pass {
             pass.own = Some(seating.roster.0[seating.seat].info.contact.id.key);
             pass.on_sealed(&seating.parent);

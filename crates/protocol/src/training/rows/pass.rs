@@ -24,7 +24,7 @@ type Batch = Vec<Range<u64>>;
 
 pub(super) struct Pass {
     count: u64,
-    spare: u64,
+    target: Samples,
     /// The end of each stretch of unused ids, by its start.
     unused: BTreeMap<u64, u64>,
     /// What this peer has drawn since it last jumped. `None` if it must jump.
@@ -44,9 +44,9 @@ pub(super) struct Pass {
 impl Pass {
     /// `None` if the data set is too small.
     pub fn new(count: u64, target: Samples) -> Option<Self> {
-        (count / FEWEST_TARGETS >= target.0).then(|| Self {
+        let pass = Self {
             count,
-            spare: (SPARE_TARGETS * target.0).max(count / SPARE_ONE_IN),
+            target,
             unused: BTreeMap::from([(0, count)]),
             track: None,
             own: None,
@@ -54,7 +54,18 @@ impl Pass {
             unsealed: Vec::new(),
             missed: VecDeque::new(),
             tries: BTreeMap::new(),
-        })
+        };
+        pass.with_target(target)
+    }
+
+    /// `None` if the data set is too small for this target.
+    pub fn with_target(self, target: Samples) -> Option<Self> {
+        (self.count / FEWEST_TARGETS >= target.0).then_some(Self { target, ..self })
+    }
+
+    /// A pass ends when no more rows than this are unused.
+    pub fn spare(&self) -> u64 {
+        (SPARE_TARGETS * self.target.0).max(self.count / SPARE_ONE_IN)
     }
 
     pub fn draw(&mut self, count: u64, rng: &mut ChaCha8Rng) -> Batch {
@@ -89,7 +100,7 @@ impl Pass {
     /// Goes to any unused id, in the next pass if this one is over. `drawn` is the batch so far.
     fn jump(&mut self, drawn: &Batch, rng: &mut ChaCha8Rng) {
         let left = |pass: &Self| pass.unused.iter().map(|(start, end)| end - start).sum::<u64>();
-        if left(self) <= self.spare {
+        if left(self) <= self.spare() {
             (self.unused, self.missed, self.tries) = (BTreeMap::from([(0, self.count)]), [].into(), [].into());
             drawn.iter().for_each(|ids| self.strike(ids, 0));
         }

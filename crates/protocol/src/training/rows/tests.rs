@@ -10,7 +10,7 @@ use crate::fixtures::{CHARTER, roster};
 use crate::types::seal::Seal;
 
 fn seating(peers: u32, seat: usize) -> Seating {
-    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat }
+    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat, target: CHARTER.target }
 }
 
 proptest! {
@@ -46,6 +46,15 @@ fn preshuffled_rows_are_read_in_order_and_a_lane_with_none_to_read_is_left() {
     let drawn: Vec<u64> = (0..2000).map(|_| rows.draw(1).unwrap()[0].start).collect();
     assert!(drawn[..500].iter().all(|&id| id < 500));
     assert_eq!(BTreeSet::from_iter(drawn).len(), 1000);
+}
+
+#[test]
+fn a_target_that_is_raised_ends_each_pass_sooner_or_puts_an_end_to_passes() {
+    let mut rows = Rows::new(&CHARTER, 10_000, 0).unwrap();
+    rows.begin(Epoch(1), &Seating { target: Samples(100), ..seating(2, 0) });
+    assert_eq!(rows.pass.as_ref().map(|pass| pass.spare()), Some(200));
+    rows.begin(Epoch(1), &Seating { target: Samples(2000), ..seating(2, 0) });
+    assert!(rows.pass.is_none());
 }
 
 #[test]
