@@ -72,3 +72,12 @@ All five finished with the bits of the last file of `export --follow`. Each `ame
 - A peer cannot tell that the organiser has signed something of which it has not heard, so a cut-off branch goes on under the old settings, or past a pause, until it meets the others.
 - A trainer that is away at the end waits for a quorum, like any peer that starts, if the others have all left without `stay()`.
 - The sampler's heuristics for leaving a lane keep the first target.
+
+## Found by reading
+
+A reviewer who had not written the code found two faults that no seed had.
+
+- **A run that halted on an ordinary checkpoint never saved it, if slow disks had left that one out.** The skip that halts it is no new checkpoint. Holders now store the one that they left out.
+- **Rows were dealt by the first target.** After a large rise, a pass could have fewer rows left than an epoch needs.
+
+One is not mended: when a batch of up to eight replayed steps ends on a wrong hash three times, its first update is blamed. That costs a download.

@@ -7,7 +7,7 @@ use crate::lab::{Lab, swarm};
 
 #[test]
 fn a_simulation_leaves_nothing_of_the_real_run_that_it_replaces() {
-    let lab = Lab::new(&swarm(1, 1));
+    let lab = Lab::new(&swarm(1, 5));
     lab.pass();
     let results = || ["epochs.svg", "record.jsonl", "report.json", "timeline.svg"].map(|name| lab.out().join(name));
     let real = results().map(|path| fs::read(path).unwrap());
