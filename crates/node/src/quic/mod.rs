@@ -135,7 +135,7 @@ impl Quic {
     pub(crate) async fn receive(&self, doorway: Doorway, mut socket: impl Socket) -> io::Result<(PeerId, Muxer)> {
         let mut tag = Tag::default();
         socket.read_exact(&mut tag).await?;
-        let Some(connection) = self.pairing.claim(Name::Tag(tag)).await else {
+        let Ok(Some(connection)) = timeout(pairing::CLAIM_PATIENCE, self.pairing.claim(Name::Tag(tag))).await else {
             // A router may give this port's UDP to a housemate that has called the dialler, and only its TCP to this peer.
             socket.write_all(&[watchdog::UDP_HAS_FAILED]).await?;
             // Closing with its ping unread would reset the socket, and could take that word with it.

@@ -18,7 +18,7 @@ pub(super) const MAX_CALLS: usize = 512;
 /// With more than these, a caller must first show that its address is its own, which takes it a round trip.
 const MAX_UNPROVEN_CALLS: usize = 128;
 /// The last packet of the handshake is sent with the name, and again if it is lost.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What both ends of a connection call it, and nobody else can guess.
 pub(super) type Tag = [u8; 16];
@@ -47,7 +47,7 @@ impl Pairing {
             claims.retain(|_, claim| !claim.is_closed());
             claims.insert(name, give);
         });
-        timeout(CLAIM_PATIENCE, given).await.ok()?.ok()
+        given.await.ok()
     }
 
     /// Starts a task that does so until the endpoint is closed.

@@ -19,8 +19,11 @@ use crate::wire::message::Message;
 
 /// Nobody punches while the dialable uplinks can give everybody an update in less than this.
 const WORTHWHILE: Duration = HEARTBEAT;
-/// How long after each attempt in a row the next is made. A pair that has failed twice hardly ever succeeds.
-const BACKOFF: [Duration; 4] = [ms(2000), ms(16_000), ms(128_000), ms(1_024_000)];
+/// An attempt also fails if its introducer is too busy, and one missing pair costs a group a hub. So the waits only double.
+const FIRST_RETRY: Duration = ms(2000);
+const LONGEST_RETRY: Duration = ms(1_024_000);
+/// They grow faster for other groups' nominees, and for a peer that has never got through to anybody.
+const STEEP_GROWTH: u32 = 8;
 /// A connection within the group is pinged after this much silence, and given up after twice as much.
 const KEEP_ALIVE: Duration = ms(20_000);
 
@@ -28,7 +31,7 @@ const KEEP_ALIVE: Duration = ms(20_000);
 struct Pair {
     has_worked: bool,
     /// How often this peer has asked since it was last connected, and when it may next ask or ping.
-    attempts: usize,
+    attempts: u32,
     due_at: Time,
 }
 
@@ -56,6 +59,7 @@ impl Punching {
         }
         self.next_review_at = cx.now + HEARTBEAT / 4;
         let (home, mut begun) = (plan.home_of(cx.me.id), None);
+        let growth = if self.pairs.values().any(|pair| pair.has_worked) { 2 } else { STEEP_GROWTH };
         for &seat in &self.wanted {
             let other = plan.contact(seat);
             let (group, pair) = (plan.home_of(other.id), self.pairs.entry(other.id).or_default());
@@ -66,9 +70,9 @@ impl Punching {
             } else if other.address.is_some() {
                 pair.ping(cx, other);
             } else if group == home {
-                pair.ask(cx, other.id, plan.seat_of(leader).map_or(leader.into(), |seat| plan.contact(seat)));
+                pair.ask(cx, other.id, plan.seat_of(leader).map_or(leader.into(), |seat| plan.contact(seat)), growth);
             } else if !pair.has_worked && cx.now >= self.next_group_at && *begun.get_or_insert(group) == group {
-                pair.ask(cx, other.id, plan.contact(plan.leaders(Key::Group(group))[0]));
+                pair.ask(cx, other.id, plan.contact(plan.leaders(Key::Group(group))[0]), STEEP_GROWTH);
             }
         }
         if begun.is_some() {
@@ -125,12 +129,14 @@ impl Pair {
         cx.send(other, Message::Ping(Vec::new()));
     }
 
-    fn ask(&mut self, cx: &mut Context, other: PeerId, introducer: Contact) {
+    /// Each wait is `growth` times as long as the last.
+    fn ask(&mut self, cx: &mut Context, other: PeerId, introducer: Contact, growth: u32) {
         if self.has_worked && self.attempts == 0 {
             cx.act(Action::Hangup(other));
         }
         self.has_worked &= self.attempts < 2;
-        self.due_at = cx.now + BACKOFF[if self.has_worked { 0 } else { self.attempts.min(BACKOFF.len() - 1) }];
+        let factor = if self.has_worked { 1 } else { growth.saturating_pow(self.attempts) };
+        self.due_at = cx.now + LONGEST_RETRY.min(FIRST_RETRY * factor);
         self.attempts += 1;
         cx.send(introducer, Message::Introduce(other));
     }
