@@ -1,6 +1,6 @@
 //! Hole punching: to whom a peer that cannot be dialled asks to be introduced, and which of those it has reached.
 //!
-//! The introducer is the leader of the other peer's group, which has a connection to all its members. It only tells each
+//! The introducer is a dialable member of the other peer's group, and so has a connection to it. It only tells each
 //! end where it sees the other, and the drivers do the rest. A pair has passed its test once a message has crossed.
 
 use std::collections::BTreeMap;
@@ -70,9 +70,11 @@ impl Punching {
             } else if other.address.is_some() {
                 pair.ping(cx, other);
             } else if group == home {
-                pair.ask(cx, other.id, plan.seat_of(leader).map_or(leader.into(), |seat| plan.contact(seat)), growth);
+                let leader = plan.seat_of(leader).map_or(leader.into(), |seat| plan.contact(seat));
+                pair.ask(cx, other.id, introducer(plan, group, leader, pair.attempts), growth);
             } else if !pair.has_worked && cx.now >= self.next_group_at && *begun.get_or_insert(group) == group {
-                pair.ask(cx, other.id, plan.contact(plan.leaders(Key::Group(group))[0]), STEEP_GROWTH);
+                let leader = plan.contact(plan.leaders(Key::Group(group))[0]);
+                pair.ask(cx, other.id, introducer(plan, group, leader, pair.attempts), STEEP_GROWTH);
             }
         }
         if begun.is_some() {
@@ -152,6 +154,13 @@ fn wanted(cx: &Context, plan: &Plan) -> Vec<Seat> {
     let is_hub = plan.seat_of(cx.me.id).is_some_and(|seat| plan.is_hub(seat));
     let dialable = seats.filter(|&seat| is_hub && plan.contact(seat).address.is_some());
     hubs::to_test(plan, cx.me.id).into_iter().chain(dialable).collect()
+}
+
+/// The group's leader, and after that its other dialable members in turn. One that has either end by TCP cannot help.
+fn introducer(plan: &Plan, group: u32, leader: Contact, attempts: u32) -> Contact {
+    let members = plan.groups[group as usize].seats.iter().map(|&seat| plan.contact(seat));
+    let others = members.filter(|member| member.address.is_some() && member.id != leader.id);
+    std::iter::once(leader).chain(others).cycle().nth(attempts as usize).unwrap_or(leader)
 }
 
 fn is_connected(cx: &Context, peer: PeerId) -> bool {
