@@ -225,8 +225,9 @@ pub(crate) fn next_roster(
 ) -> Roster {
     let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.info.clone());
     let present = before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]);
-    let next = plan.roster.demoting(idle).succeed_in_groups_of(group_size(&cx.charter), present, epoch);
-    hubs::appoint(plan, &leader.register.links(), next)
+    let links = leader.register.links();
+    let size = group_size(&cx.charter).min(hubs::largest_group(plan, &links));
+    hubs::appoint(plan, &links, plan.roster.demoting(idle).succeed_in_groups_of(size, present, epoch))
 }
 
 /// How a round ends.

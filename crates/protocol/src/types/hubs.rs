@@ -10,7 +10,7 @@ use swarmstep_tensor::Hash;
 
 use super::ids::{PeerId, Seat};
 use super::plan::Plan;
-use super::roster::{Member, Roster};
+use super::roster::{GROUP_SIZE, Member, Roster};
 
 /// The most nominees of a group. Its own members test them all.
 const MAX_NOMINEES: usize = 12;
@@ -44,6 +44,12 @@ pub(crate) fn to_test(plan: &Plan, peer: PeerId) -> Vec<Seat> {
     let theirs = |&group: &usize| plan.groups[group].nominees.iter().take(TESTED_BY_OUTSIDERS);
     let all = plan.groups[home].nominees.iter().chain(others.iter().take(OTHER_GROUPS).flat_map(theirs));
     all.copied().filter(|&seat| plan.contact(seat).id != peer).collect()
+}
+
+/// The largest size of group that leaves each peer enough groups to choose from, if many peers punch holes.
+pub(crate) fn largest_group(last: &Plan, links: &Links) -> usize {
+    let members = last.roster.0.len();
+    if 4 * links.len() < members { usize::MAX } else { GROUP_SIZE.max(members / (OTHER_GROUPS + 1)) }
 }
 
 /// Makes hubs of as many of the `last` plan's nominees as it can, by moving undialable members of the `next` roster between
