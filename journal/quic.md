@@ -110,7 +110,7 @@ waits for them, so the only new order is a message that passes an earlier chunk.
 The simulator plays that with `overtaking = true`, and the fuzzer from seed 7,000,000,000: none of the first 80 failed (before
 those seeds also drew Muon). It changes the forty's mean epoch by 0.2 s at most. About 250 of the 336 simulated and network tests were also played with
 it forced on. The reproductions of LATE 10 and LATE 47 no longer showed their bugs, and in `slow_moved_skewed_and_poisoned_peers_do_no_harm` one
-poisoned peer was never refused. None of the three was traced. So it is off by default, and the pinned seeds keep the slower order.
+poisoned peer was never refused. LATE 47 was chance: it shows in about one seed of ten with overtaking or without. The other two were not traced. So it is off by default, and the pinned seeds keep the slower order.
 
 ## Wrong guesses, and what failed
 
