@@ -25,13 +25,13 @@ pub(crate) const MAX_LINKS: usize = MAX_NOMINEES + OTHER_GROUPS * TESTED_BY_OUTS
 pub(crate) type Links = BTreeMap<PeerId, Vec<Seat>>;
 
 /// The strong undialable members among a group's `seats`. Speeds jitter and each test takes time, so the hubs come
-/// first, and then those who have been there longest.
+/// first, and then those near the best uplink. Among equals, whoever has been there longest does.
 pub(super) fn nominees(roster: &Roster, seats: &[Seat]) -> Vec<Seat> {
     let member = |seat: &Seat| &roster.0[seat.0 as usize];
     let mut hidden = Vec::from_iter(seats.iter().copied().filter(|seat| member(seat).info.contact.address.is_none()));
     let best = hidden.iter().map(|seat| member(seat).info.uplink.0).max().unwrap_or_default();
     hidden.retain(|seat| member(seat).info.uplink.0 > best / 3);
-    hidden.sort_by_key(|seat| (!member(seat).is_hub, member(seat).since));
+    hidden.sort_by_key(|seat| (!member(seat).is_hub, member(seat).info.uplink.0 < best / 4 * 3, member(seat).since));
     hidden.truncate(MAX_NOMINEES);
     hidden
 }
