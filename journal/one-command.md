@@ -52,7 +52,9 @@ So the swarm is 1.2% above their mean, which misses the aim of 1%. The compariso
 its decay began a step later, which gave it 7% more learning rate in all.
 
 `python -m bench.finetune` repeats it with equal schedules, and 192 held-out rows. From 3.295 the swarm reached 2.469 in one
-run, and one process 2.445, 2.446 and 2.438. That is 1.07% above their mean, and still a miss.
+run, and one process 2.445, 2.446 and 2.438. That is 1.07% above their mean, and still a miss. With `codec = "int8"` one
+run reached 2.445, which is 0.09% above. So the codec is the likely cause: three contributions average out little of its
+noise, and `init` does not know how many volunteers will come.
 
 Large data sets have since been given [passes](distinct-rows.md#passes) in place of lanes.
 
