@@ -464,9 +464,8 @@ impl Peer {
     fn advance_round(&mut self) -> Option<Outcome> {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
         let round = self.round.as_ref()?;
-        let format = self.planned_format(round);
-        let (info, upload) = (self.info(), self.upload_time(round, format));
-        let next_upload = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format));
+        let (info, upload) = (self.info(), self.upload_time(round, self.planned_format(round)));
+        let next_upload = upload - round.backlog(&self.cx, &self.uplink);
         let ready = self.is_ready() || self.replica.is_ready() && self.leaders_unread();
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);

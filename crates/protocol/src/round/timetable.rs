@@ -75,7 +75,7 @@ impl Timetable {
     pub fn time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
         let head_start = self.head_start(churn);
         let sums = uplink.speed().time_for(self.sum_bytes).min(head_start);
-        (uplink.time_for(bytes) + sums).max(head_start + head_start / 2)
+        (uplink.time_for(bytes) + sums).max(2 * head_start)
     }
 }
 
