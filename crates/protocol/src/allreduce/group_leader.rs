@@ -7,6 +7,7 @@ use swarmstep_tensor::{Hash, Stage};
 
 use super::allowance::Allowance;
 use super::leading::{MAX_ENTRIES, Tenure, Told};
+use super::member::ENDING_SILENCE;
 use super::outliers::Outliers;
 use super::reducer::{REPORT_PATIENCE, Reducer};
 use super::round_leader::{Dropouts, few_in_group};
@@ -71,6 +72,8 @@ pub(crate) struct Word<'a> {
     pub dropouts: Dropouts,
     /// How long before an upload ends it may be named.
     pub head_start: Duration,
+    /// The least time between two check-ins of a member.
+    pub report_gap: Duration,
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub next_outlook: Outlook,
@@ -224,7 +227,7 @@ impl GroupLeader {
             }
         };
         self.reducer.set_churn(word.dropouts.churn, kept.max(few));
-        self.await_uploads(cx, word.head_start);
+        self.await_uploads(cx, word);
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
@@ -242,13 +245,15 @@ impl GroupLeader {
     }
 
     /// Counts on the uploads that will end within the head start.
-    fn await_uploads(&mut self, cx: &Context, head_start: Duration) {
+    fn await_uploads(&mut self, cx: &Context, &Word { head_start, report_gap, .. }: &Word) {
         let mut awaited = Vec::new();
         for (&id, (contributor, _)) in &self.offers {
             let Some(entry) = self.entries.get(contributor) else { continue };
             // To take one back costs a whole sum, so it may fall behind by that long.
             let allowed = if self.ending_at.contains_key(contributor) { 2 * head_start } else { head_start };
+            let patience = ENDING_SILENCE + report_gap + cx.inbound_head_of_line(*contributor);
             if entry.upload_left(cx) < allowed
+                && (entry.sent_at.is_some() || cx.since(entry.at) < patience)
                 && cx.now - *self.ending_at.entry(*contributor).or_insert(cx.now) < HEAD_STARTS_AWAITED * head_start
             {
                 awaited.push(id);

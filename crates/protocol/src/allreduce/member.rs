@@ -17,10 +17,16 @@ use crate::types::plan::{Key, Plan};
 use crate::types::progress::{Dated, Outlook, Pace};
 use crate::types::roster::PeerInfo;
 use crate::types::time::{Time, ms};
+use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{CheckIn, Entry, Lag, Level, Notice, RoundMessage};
 
 /// A guest is expected to catch up by itself within this long.
 const CATCH_UP_GRACE: Duration = ms(15_000);
+
+/// How often a member checks in while a set may be waiting for its upload. See [`ENDING_SILENCE`].
+const ENDING_HEARTBEAT: Duration = ms(200);
+/// No set waits for the upload of a member that has been silent for this long. It stays in the group.
+pub(super) const ENDING_SILENCE: Duration = ENDING_HEARTBEAT.saturating_mul(4);
 
 /// What the rest of the peer has to say to its round.
 pub(crate) struct Status<'a> {
@@ -61,6 +67,8 @@ impl Status<'_> {
 pub(crate) struct Member {
     pub follower: Follower,
     cadence: Cadence<Option<Hash>, (Entry, bool, bool)>,
+    /// How long before its upload ends that may be named in a set.
+    pub head_start: Duration,
     /// Whether any leader has answered in this round.
     pub matched: bool,
     /// See [`Notice::share`].
@@ -81,6 +89,7 @@ impl Member {
         Self {
             follower: Follower::new(Key::Group(plan.home_of(cx.me.id)), cx.now),
             cadence: Cadence::default(),
+            head_start: Duration::ZERO,
             matched: false,
             share: None,
             outliers: Vec::new(),
@@ -149,7 +158,9 @@ impl Member {
         let is_closing = matches!(self.follower.outlook.at(cx.now), Outlook::Closing | Outlook::Drafted);
         let next_pace = pace.and(status.next_pace).filter(|_| is_closing);
         let progress = (entry.clone(), pace.is_some(), backlog.is_zero());
-        if self.cadence.is_due(cx, self.follower.heartbeat(gap), gap, self.owner.vouched(), progress) {
+        let is_ending = !self.head_start.is_zero() && !backlog.is_zero() && backlog < 2 * self.head_start + HEARTBEAT;
+        let heartbeat = if is_ending && !paused { ENDING_HEARTBEAT.max(gap) } else { self.follower.heartbeat(gap) };
+        if self.cadence.is_due(cx, heartbeat, gap, self.owner.vouched(), progress) {
             let has_fed = self.sums.has_started() && self.sums.left() == 0;
             let check_in = CheckIn { group, entry, pace, next_pace, sending_for: backlog.into(), has_fed };
             cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::CheckIn(check_in));

@@ -504,6 +504,12 @@ impl Peer {
         if let Life::Resigning { until } = self.life
             && (self.cx.now >= until || !(self.anchoring.is_needed(&self.cx) || self.has_last_copy_of_update()))
         {
+            // A large state takes seconds to store, for which its round should not wait.
+            if let Some(round) = self.round.as_ref().filter(|_| self.cx.one_state) {
+                let peers = round.leaders().chain(round.followers().map(|follower| follower.id));
+                let me = self.cx.me.id;
+                peers.filter(|&peer| peer != me).for_each(|peer| self.cx.act(Action::Hangup(peer)));
+            }
             (self.life, self.round) = (Life::Leaving, None);
             self.replica.conclude_carry(&mut self.cx, &mut self.exchange);
             self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));

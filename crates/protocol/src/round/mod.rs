@@ -255,6 +255,7 @@ impl Round {
         let lag = status.behind_for.map(|_| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
         self.was_starved |= lag == Some(Lag::Starved) && self.plan.has_few_servers();
         let lag = lag.filter(|_| status.is_straggling(cx, self.seat.is_some(), self.was_starved));
+        self.member.head_start = self.head_start();
         self.member.advance(cx, &self.plan, self.seat, status, lag);
         self.lead_group(cx);
         if let Some(delegate) = &mut self.delegate {
@@ -287,6 +288,7 @@ impl Round {
             ask: &delegate.ask,
             dropouts: self.past.dropouts,
             head_start,
+            report_gap: self.member.follower.gap(cx, &self.plan),
             swarm_layout: delegate.layout.as_ref(),
             outlook,
             next_outlook: delegate.follower.next_outlook.at(cx.now),
