@@ -561,6 +561,8 @@ impl Peer {
         exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true)
             || self.lender.is_starved(cx) && self.lender.serve(cx, uplink)
             || is_busy && exchange.serve_starved(cx, uplink)
+            // A leaver's own parts can be made up for, and the last copy of an update cannot.
+            || self.life != Life::Running && exchange.serve(cx, uplink, false)
             || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))
             || exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true)
             || exchange.serve(cx, uplink, false)

@@ -21,6 +21,9 @@ use crate::wire::message::Churn;
 /// Summing takes this many times as long as all dialable uplinks together need for the sums. Shares are not in
 /// proportion to the uplinks, and the arithmetic takes time too.
 const SUMMING_OVER_SENDING: f64 = 4.0;
+/// Where summing takes more than this part of an upload, the owners' links are full anyway. To overlap would then only
+/// hold up updates and stragglers.
+const MOST_SUMMING: f64 = 0.75;
 /// A shorter head start would be lost in the error of the members' estimates.
 const LEAST_HEAD_START: Duration = ms(500);
 
@@ -38,10 +41,12 @@ pub(super) struct Timetable {
 impl Timetable {
     pub fn new(now: Time, charter: &Charter, plan: &Plan) -> Self {
         let typical_upload = typical_upload(charter, plan.median_uplink);
-        let bytes_per_s: f64 = plan.dialable().map(|info| f64::from(info.uplink.0)).sum();
+        let owners = plan.groups.iter().flat_map(|group| &group.seats).filter(|&&seat| plan.serves_group(seat));
+        let bytes_per_s: f64 = owners.map(|&seat| f64::from(plan.info(seat).uplink.0)).sum();
         let bytes = plan.groups.len() as f64 * charter.bytes(Stage::GroupSum) as f64;
         let summing = Duration::from_secs_f64(SUMMING_OVER_SENDING * bytes / bytes_per_s.max(1.0));
-        let head_start = Some(summing.min(typical_upload / 2)).filter(|&time| time >= LEAST_HEAD_START);
+        let has_room = summing <= typical_upload.mul_f64(MOST_SUMMING);
+        let head_start = Some(summing.min(typical_upload / 2)).filter(|&time| has_room && time >= LEAST_HEAD_START);
         Self {
             entered_at: now,
             typical_upload,
