@@ -129,13 +129,15 @@ impl Default for Budget {
 }
 
 impl Budget {
-    /// How much a connection with this round trip may have on its way: an equal share, or all that the others leave.
+    /// How much a connection with this round trip may have on its way: an equal share, or what it has and a share of
+    /// what is unused. Windows set the pace too, so if each were offered all that is unused, they would send a burst.
     pub(super) fn window(&self, connection: u64, base: Duration) -> u64 {
         if self.paused_at_bytes_per_s.is_some() {
             return 0;
         }
-        let others = self.used_bytes_per_s - self.uses.get(&connection).map_or(0.0, |(own, _)| *own);
-        let share = (self.bytes_per_s / self.senders.len().max(1) as f64).max(self.bytes_per_s - others);
+        let (own, senders) =
+            (self.uses.get(&connection).map_or(0.0, |(own, _)| *own), self.senders.len().max(1) as f64);
+        let share = (self.bytes_per_s / senders).max(own + (self.bytes_per_s - self.used_bytes_per_s) / senders);
         (share * (base + self.target()).as_secs_f64()) as u64
     }
 
