@@ -10,3 +10,7 @@ stage of the round do they differ?
 **The second question.** The first run was 13% slower than the simulator, mostly in uploads by QUIC. Two faults of its
 controller were then found in paused time. A shared machine's delays look like queues, so it cannot say whether those
 were the cause. Do the fixes close the gap, and what does each piece of arithmetic take on four idle cores?
+
+**The third question.** The round now overlaps its steps, and relies on forecasts of uploads that the simulator makes
+nearly exact. Does that hold with real QUIC and the codec `factored`, and do the promises hold when the round's leader, a
+keeper or a group's owner dies in mid-round?
