@@ -14,3 +14,8 @@ were the cause. Do the fixes close the gap, and what does each piece of arithmet
 **The third question.** The round now overlaps its steps, and relies on forecasts of uploads that the simulator makes
 nearly exact. Does that hold with real QUIC and the codec `factored`, and do the promises hold when the round's leader, a
 keeper or a group's owner dies in mid-round?
+
+**The fourth.** That run was a third slower than the simulator, and its fibre owners were short of cores, which they share
+with the tunnels between the machines. Is the gap still there if they have eight cores, and by TCP?
+
+**The fifth.** Most of the remaining loss came with owners that were replaced though sound. Does a longer doubt end that?

@@ -21,7 +21,10 @@ const EVICTION_GAP: Duration = ms(1000);
 /// An owner must seem slow for as long as the median one takes to send this many chunks, less [`DOUBT_WAIVED`]. A slow
 /// swarm's speeds are read from a handful of chunks, and it pays the most for a wrong replacement.
 const DOUBT_CHUNKS: u64 = 24;
-/// This leaves no doubt at all where most have 35 Mbit/s.
+/// Or one part in so many of a contribution, where owners step a large model. A sound owner there falls seconds behind
+/// while it sums and takes the last uploads at once, and to replace it costs more (journal/real-400m.md).
+const DOUBT_CONTRIBUTION_PARTS: u64 = 3;
+/// For a small model this leaves no doubt at all where most have 35 Mbit/s.
 const DOUBT_WAIVED: Duration = ms(1500);
 const MAX_DOUBT: Duration = ms(8000);
 /// How long a bar lasts while churn is high. Most are then earned by an absence, the owner's own or another's.
@@ -123,6 +126,9 @@ impl Eviction {
         let mut uplinks: Vec<_> = staff.iter().map(|(_, uplink)| *uplink).filter(|uplink| uplink.0 > 0).collect();
         uplinks.sort_unstable();
         let bytes = DOUBT_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution);
+        let is_heavy = cx.one_state && cx.charter.model.steps_at_owners();
+        let bytes =
+            bytes.max(if is_heavy { cx.charter.bytes(Stage::Contribution) / DOUBT_CONTRIBUTION_PARTS } else { 0 });
         let time = uplinks.get(uplinks.len() / 2).map(|median| median.time_for(bytes)).unwrap_or_default();
         // Some owner is always the slowest, and each one less leaves fewer connections to carry the same bytes.
         let thinned = 2 * self.barred.len() >= staff.len();
