@@ -551,7 +551,7 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `peers_that_dial_each_other_at_once_lose_nothing_and_keep_the_order` (Give messages a stream of their own) | It demanded one order for messages and chunks, which is no longer promised | **Weaker by the new contract, and no more:** a message may pass earlier chunks. Every other order, and that each arrives once, is still demanded | Sound: only a message may pass, and only chunks |
 | The checker lets a backed update be left though a signer ran, if no copy of it was left anywhere (`check/backing.rs`) | In seed 10000136 all three peers that had the update came back on older states. The fourth had signed while it was still fetching it, as promise 7 allows | The same seeds. It still blames if a running peer has the update, or a voter's disk has it, or there was a blackout | |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up`, an expected failure for LATE 8, allows a late save | That is LATE 16, which has its own expected failure on the same swarm. It now came first | The same seeds, and any other violation still fails it | |
-| Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | **Weaker.** The old tests were not wrong. Now only the loss gate bounds what the codes cost under the default settings |
+| Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | **Weaker.** The old tests were not wrong. A later row has a new test of the defaults |
 | `Browser` moved from `volunteer/dashboard.rs` to `volunteer/browser.rs`, and takes its script as an argument | Two new tests use it | The same script and assertions | As strict |
 | `Hosts::play` in `hosts.rs` waits until every thread of the killed peers has ended | It waited only for the first. Under load, 2 of 16 runs then restarted a peer whose folder was still locked, which no power cut can do | The same faults and assertions | As strict. The old wait was wrong |
 | In outside/, `recovered-by-warrant` and `shifts-with-a-warrant` recover seven of twelve, not five (73e05f54) | Since WRONG 49, `recover` refuses five | The same checks. The second also demands the refusal of five and of six | Read once, with no objection |
@@ -559,31 +559,19 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | That check lets a NaN batch of weight 0 count (b778ebdc), which was changed after it failed | docs/python.md says that such a batch's rows count | The mean must still be exact | Read once, with no objection |
 | `check/holdings.rs` and `fuzz/coverage.rs` follow warrants, confirmations and marked votes (4762601f, 911bc417, ed5517cc) | The rules for a quorum had changed | No: `was_owed_a_handover` and `lack_backed` excused too much | See their own row |
 | `with_the_defaults_a_codes_error_does_not_pile_up` is new. It has the bound of `what_a_code_leaves_out_is_sent_later`, which left the defaults in a1000536, and 300 steps for 100 | No: it had failed at 0.0604 against 0.06 | Not quite. The code's lag counts for a third as much, and what is never sent counts in full | It covers the defaults again, and would fail without error feedback. Still easier than the test that failed |
-| `two-organiser-folders` cuts eight peers into four and four, and demands both refusals by their reasons | With five and seven, the first warrant is refused since WRONG 49. With seven and five (73e05f54), the second was refused for its number alone | Stricter: either half is enough for a warrant, and the old case did not read the refusals | Not reviewed |
-| `steward-restored-after-a-warrant` gets its warrant with `--force`, and demands that it is one | `recover` no longer signs for one of three, so the case was stuck before its fault | The same faults and checks as when it found LOST 29 | Not reviewed |
-| `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | Not reviewed |
-| Three unit tests of `dropouts.rs` count three setbacks in one round where they counted two dropouts in 20 s, and five for few owners in any run | [The rule changed](uneven-swarms.md#churn) | They pin the new rule as closely. No test of a swarm changed | Not reviewed |
-| The simulator ends a leaving peer after 8 s if it is still writing a state that takes longer than that (over 2.4 GB), and no longer halts at 30 s | `swarmstep join` does so, and the peer loses that write | For smaller states, and with no such write pending, it halts as before | Not reviewed |
-| The checker takes a seal's amended target and checkpoint interval in place of the first ones (`check/seals.rs`, `check/convergence.rs`) | Amendments change them | The same in every run without one. The simulator's audit works the amended target out by itself, and now binds each step's rates and clipping too | Not reviewed |
-| `restarted_peers_answer_within_a_minute_of_their_only_servers_return`, which is expected to fail, searches 100 seeds in place of 20 | LATE 47 showed in only seeds 4 and 8 (61 and 63 s), so a few more control messages hid it (57 s at worst) | Stricter: the same faults and limit, on the same seeds and more | Not reviewed |
-| `with_the_defaults_a_codes_error_does_not_pile_up` is new. It has the bound of `what_a_code_leaves_out_is_sent_later`, which left the defaults in a1000536, and 300 steps for 100 | No: it had failed at 0.0604 against 0.06 | Not quite. The code's lag counts for a third as much, and what is never sent counts in full | Not reviewed |
+| The simulator ends a leaving peer after 8 s if it is still writing a state that takes longer than that (over 2.4 GB), and no longer halts at 30 s | `swarmstep join` does so, and the peer loses that write | For smaller states, and with no such write pending, it halts as before | Sound. At first it also ended a peer that wrote nothing, which 5b8021f8 mended |
 | `two-organiser-folders` cuts eight peers into four and four, and demands both refusals by their reasons | With five and seven, the first warrant is refused since WRONG 49. With seven and five (73e05f54), the second was refused for its number alone | Stricter: either half is enough for a warrant, and the old case did not read the refusals | Stricter |
 | `steward-restored-after-a-warrant` gets its warrant with `--force`, and demands that it is one | `recover` no longer signs for one of three, so the case was stuck before its fault | The same faults and checks as when it found LOST 29 | As strict. It records no early recovery, so `--force` excuses no loss |
 | `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | **Weaker in `torch-storm`.** The old margin was within chance, but the check had also found a real slowness of `step()`. The new one passed a peer none of whose batches counted. Tightened: with no sound peer, each must reach half the share of its own kind. One thread is a lighter workload, so no case would notice that slowness coming back |
 | Three unit tests of `dropouts.rs` count three setbacks in one round where they counted two dropouts in 20 s, and five for few owners in any run | [The rule changed](uneven-swarms.md#churn) | They pin the new rule as closely. No test of a swarm changed | Sound: the rule changed, and both sides of each threshold are pinned |
-| The simulator ends a leaving peer after 8 s if its state takes longer than that to write (over 2.4 GB), and no longer halts at 30 s | `swarmstep join` does so, and the peer loses that write | For smaller states it halts as before. For larger ones it cannot see a protocol that never stops | The old halt was wrong for a peer that is writing. **Weaker than it need be:** over 2.4 GB it also ends a peer that writes nothing. No fuzzed swarm is that large |
 | The checker takes a seal's amended target and checkpoint interval in place of the first ones (`check/seals.rs`, `check/convergence.rs`) | Amendments change them | The same in every run without one. The simulator's audit works the amended target out by itself, and now binds each step's rates and clipping too | As strict without amendments. With them the checker believes the seal, and the audit shares `Settings::under` with the protocol. The check from outside shares neither |
 | `restarted_peers_answer_within_a_minute_of_their_only_servers_return`, which is expected to fail, searches 100 seeds in place of 20 | LATE 47 showed in only seeds 4 and 8 (61 and 63 s), so a few more control messages hid it (57 s at worst) | Stricter: the same faults and limit, on the same seeds and more | Sound. An expected failure only shows that its bug is still open |
 | `each_matrix_of_gpt2_and_of_llama_is_a_shard` expects a head's rate of 43 over its width, and `test_the_optimizers_step_as_the_rust_defaults_do` a first beta of 0.9 (ee0e2bdf) | The defaults changed from 64 and 0.8 | The same assertions | Had no row. As strict |
 | `--optimizer muon` in outside/, and a test of `auto`, have `factored` in place of `fitted`. `noise_stays_in_its_block…` allows 30 for factored formats below one bit. `test_both_optimizers_learn…` tries factors in place of whitening (51ab958c) | The default changed, and whitening is gone | The same limits for every older codec | Had no row. As strict. But the usual ledger is too small to get any factor, so `dense-storm` was added, which also plays `fitted` |
-| `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | Not reviewed |
-| `was_owed_a_handover` leaves out only voters who were offline within 20 s after the anchor. `lack_backed` needs a dialable peer whose disk hangs | The first left out any voter who restarted later, and the second was true with nobody dialable | Stricter, and each has a new test | Not reviewed |
-| `two_fast_peers_with_three_slow_ones_give_no_round_up` allows no late save again | It had been loosened | As strict as at first. LATE 16 is not fixed: it no longer shows on these seeds | Not reviewed |
-| `preshuffled_rows_are_read_in_order…` has a target of 11, not 4 | It is about lanes, which a data set of over 100 targets no longer has | The same assertions. `a_pass_draws_no_row_twice_though_none_is_used…` covers large data sets | Not reviewed |
-| The example `later_version`, which `test_another_protocol_version` runs, says that it speaks only version 65535 | Its old word, all ones, now stands for every version | The same test and assertion | Not reviewed |
+| The example `later_version`, which `test_another_protocol_version` runs, says that it speaks only version 65535 | Its old word, all ones, now stands for every version | The same test and assertion | As strict |
 | `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | **Weaker: its workload was lightened after it failed.** The old test was starved, not wrong. `power-cuts` in outside/ replays Muon's steps on real peers, but is not in `make test` |
 | `was_owed_a_handover` leaves out only voters who were offline within 20 s after the anchor. `lack_backed` needs a dialable peer whose disk hangs | The first left out any voter who restarted later, and the second was true with nobody dialable | Stricter, and each has a new test | Stricter, both |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up` allows no late save again | It had been loosened | As strict as at first. LATE 16 is not fixed: it no longer shows on these seeds | As strict as at first |
 | `preshuffled_rows_are_read_in_order…` has a target of 11, not 4 | It is about lanes, which a data set of over 100 targets no longer has | The same assertions. `a_pass_draws_no_row_twice_though_none_is_used…` covers large data sets | Sound. It no longer covers a large data set that is preshuffled |
 | The all-reduce's model names a set by `may_name`, where it used `is_complete` (7408bf82) | With a head start a set is named before it is complete | The older models have no head start | Had no row. As strict |
-| `a_simulation_leaves_nothing_of_the_real_run_that_it_replaces` runs for 5 s, not 1 | On a machine at a load of 200 its real run drew no plot to compare. It has no fault | Yes: the same files are compared | Not reviewed |
+| `a_simulation_leaves_nothing_of_the_real_run_that_it_replaces` runs for 5 s, not 1 | On a machine at a load of 200 its real run drew no plot to compare. It has no fault | Yes: the same files are compared | As strict |
