@@ -45,14 +45,15 @@ and for the stand-in at 800 online. The last column has the overlapped round and
 
 | epochs an hour | before | with punching, the scenario's seed | with later changes, new seeds | target |
 | --- | --- | --- | --- | --- |
-| lexicon-400m-behind-nat | 101 | 150 | 155 | 160 |
-| lexicon-400m-no-fibre | | 150 | | 160 |
-| behind-nat | 85 | 181 | | 160 |
-| cable-town | 84 | 103 | | 120 |
+| lexicon-400m-behind-nat | 101 | 150 | 155, 129 | 160 |
+| lexicon-400m-no-fibre | | 150 | 141 | 160 |
+| behind-nat | 85 | 181 | 181, 173, 182 | 160 |
+| cable-town | 84 | 103 | 92 | 120 |
 
 - **The start is slow, and weighs on such short runs.** No uplink is measured in the first roster, so the second round punches and the third has hubs. On seed 502 of the first row, epochs took 40, 35 and 28 s, and then eight in a row took 19 to 20.4, which is 184 an hour.
   Of those 19.5 s, 4 are the step on only five keepers, who must be dialable.
 - **Groups of 64 leave 200 peers three groups.** On seed 501, over 150 s, they had 3 to 5 hubs and gave 114 an hour. Groups of 32 had 6 to 14 and gave 126. So where peers punch, groups grow only as far as leaves twelve.
+- **Nominees were at first ordered by age alone.** The first round's speeds are rough, so cable lines became hubs, and were dropped a round later. After the round had been overlapped, that failed the test that punching doubles the pace. Those near the best uplink now come first. The table is from before that.
 - **Cable-town is bound by all its uplinks together.** They need 30 s for the 2.24 gradients that a peer sends in an epoch of 34 s.
 
 ## Real peers
@@ -60,7 +61,7 @@ and for the stand-in at 800 online. The last column has the overlapped round and
 `swarmstep lab run scenarios/links/forty-behind-nat.toml --kernel-links` has forty peers behind Linux's NATs, of whom four can be dialled. The simulator gives it 369 epochs an hour, with ten hubs.
 The real peers punched: in one run their logs had 906 successes and 131 failures, counted at both ends, and every undialable peer had at least twelve successes.
 
-**But they did not show the simulator's gain.** The machine's load was 150 to 270 on 32 cores. The peers' network threads waited ten times as long as they ran, and the rig's delay lines 27 times.
+**The first version did not show the simulator's gain.** The machine's load was 150 to 270 on 32 cores. The peers' network threads waited ten times as long as they ran, and the rig's delay lines 27 times.
 With punching, runs of two to five epochs gave 74, 92, 104 and 121 an hour, and 147 with no latency. One without it gave 76. In the run of 92, four peers fell two epochs behind and broke promise 4, which was not traced.
 
 In the two runs where we looked, no full roster had a hub, since many pairs were still missing. That led to three changes, which were not measured apart:
@@ -68,5 +69,9 @@ In the two runs where we looked, no full roster had a hub, since many pairs were
 - The end that waits gave up after 2 s, while the other dialled for 5. A full introducer's two messages can be further apart than that.
 - The third attempt came after 18 s and the fourth after 146. Within the group, the waits now only double once any punch has worked.
 - Only the leader introduced. In some rounds almost no introduction worked. Our guess is that its connections had fallen back to TCP. Each attempt now asks another dialable member.
+
+With those, and the nominees in their new order, seed 11 gave **204 an hour with punching and 116 without**, over 170 and 130 s. Thirteen peers owned chunks, so at least nine undialable ones, and no promise broke.
+The machine was still overloaded, and the lab said that it set the pace. **A second pair went the other way:** over 100 s, seed 12 closed one epoch with punching and three without, which is 47 an hour against 116.
+That was not traced. So the real gain is not established, and needs an idle machine.
 
 Not tried: real routers, IPv6, and predicting the ports of a symmetric NAT.
