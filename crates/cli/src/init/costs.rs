@@ -52,7 +52,7 @@ pub(super) fn describe(out: &mut impl Write, charter: &Charter, volunteers: &Vol
             "\nFor a model of this size, `kind = \"muon\"` under [optimizer] is recommended. With it, expect:"
         )?;
         estimate(out, other, volunteers)?;
-        writeln!(out, "In a small trial its loss was 1.2% above AdamW's after as many epochs.")?;
+        writeln!(out, "In a small trial its loss was 0.6% above AdamW's after as many epochs.")?;
         writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
     }
     if let Some(budget) = volunteers.monthly_bytes {
