@@ -615,14 +615,19 @@ On 2027-01-08, by somebody who wrote none of that code. The builds were optimise
 | | Muon | | `dense-storm` (WRONG 9, and a wrong bound), `power-cuts` (LIMIT 11) |
 | 01ee01c6, 10202 to 10204, 95 to 225 | SGD | `amended-recovery`, `amended-owners`, `long-uploads`, `punched-storm`, `rolling-upgrade`, `storm`, `owners-storm` | `punched-storm` (the rig), `amended-blackouts` (LIMIT 11) |
 | | Muon | `dense-storm`, `paused-and-ended`, `amended-rollback`, `punched-storm`, `long-uploads` | `power-cuts` (LIMIT 11, WRONG 9, the download), `amended-storm` (WRONG 9) |
+| fea23e54, 10305 and 10306, 76 to 131 | SGD | `short-passes`, `torch-storm`, `damaged-disks`, `home-storm`, `blackouts`, `recover` | |
+| | Muon | `amended-recovery`, `amended-owners`, `storm`, `short-passes` | |
+| 470835a3, 10407 to 10409, 61 to 116 | SGD | `amended-storm`, `long-uploads`, `paused-and-ended`, `storm`, `amended-rollback`, `short-passes` | `punched-storm` (no holes) |
+| | Muon | `paused-and-ended`, `amended-storm`, `long-uploads`, `owners-storm`, `amended-rollback` | `dense-storm` (WRONG 9), `power-cuts` (LIMIT 11, WRONG 9, the download) |
 
-**No run lost a save or a confirmed amendment, or had a wrong update.**
+**36 of 46 held. No run lost a save or a confirmed amendment, or had a wrong update.** Two trained for under a quarter of their time: `damaged-disks` and the first `paused-and-ended`.
 
 | failure | what the record shows |
 | --- | --- |
-| **The download, which is new** | A peer restarts, catches up by replay, and stores checkpoint 12. After the next blackout it downloads that checkpoint again, and rewrites the file. That was so of all three such peers in two runs. It answered as soon as the others, on fast links. The cause was not traced |
+| **The download, which is new** | A peer restarts, catches up by replay, and stores checkpoint 12. After the next blackout it downloads that checkpoint again, and rewrites the file. That was so of all five such peers in three runs. It answered as soon as the others, on fast links. The cause was not traced |
 | LIMIT 11 | One disk of seven or eight is emptied in a blackout. All are online, and all wait the minute for that voter: first answers came after 65 to 73 s |
 | WRONG 9 | After a pause of 0.02 to 0.6 s amid a batch, a client's epoch was backed and one behind a saved checkpoint |
+| **No holes, which is new** | Only 0.4 MB went through holes. In a probe with the same links, the two dialable peers took their uplinks of 1.5 MB/s for 5 and 36 MB/s, at which nobody need punch. The rig's shaper passes bursts of 128 kB, which may be why. The two runs that held had only 6 and 8 MB go through holes |
 | The rig | Its files were replaced while `amended-blackouts` ran. The first `punched-storm` said that it had tested nothing, as only 0.1 MB went through holes. It now has fewer dialable peers and a larger update |
 | A wrong bound | `dense-storm` first demanded 0.15 of Muon's exact step, a guess, and `1of64+` gave 0.11 to 0.14. The documented variance predicts 0.11. The bound is now 0.8 of that prediction, which is 0.36 at one bit. **It was changed after it failed, and nobody else has checked it** |
 
