@@ -575,4 +575,4 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `preshuffled_rows_are_read_in_order…` has a target of 11, not 4 | It is about lanes, which a data set of over 100 targets no longer has | The same assertions. `a_pass_draws_no_row_twice_though_none_is_used…` covers large data sets | Sound. It no longer covers a large data set that is preshuffled |
 | The all-reduce's model names a set by `may_name`, where it used `is_complete` (7408bf82) | With a head start a set is named before it is complete | The older models have no head start | Had no row. As strict |
 | `a_simulation_leaves_nothing_of_the_real_run_that_it_replaces` runs for 5 s, not 1 | On a machine at a load of 200 its real run drew no plot to compare. It has no fault | Yes: the same files are compared | As strict |
-| The all-reduce model also names sets before their uploads end. Two fixtures have one more field, five test trainers hand over their chunks one by one, and QUIC's test rig has new options that are off | The interfaces changed | Yes: no assertion changed | Not reviewed |
+| The all-reduce model also names sets before their uploads end. Two fixtures have one more field, five test trainers hand over their chunks one by one, and QUIC's test rig has new options that are off | The interfaces changed | Yes: no assertion changed | As strict |
