@@ -569,7 +569,7 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `each_matrix_of_gpt2_and_of_llama_is_a_shard` expects a head's rate of 43 over its width, and `test_the_optimizers_step_as_the_rust_defaults_do` a first beta of 0.9 (ee0e2bdf) | The defaults changed from 64 and 0.8 | The same assertions | Had no row. As strict |
 | `--optimizer muon` in outside/, and a test of `auto`, have `factored` in place of `fitted`. `noise_stays_in_its_block…` allows 30 for factored formats below one bit. `test_both_optimizers_learn…` tries factors in place of whitening (51ab958c) | The default changed, and whitening is gone | The same limits for every older codec | Had no row. As strict. But the usual ledger is too small to get any factor, so `dense-storm` was added, which also plays `fitted` |
 | The example `later_version`, which `test_another_protocol_version` runs, says that it speaks only version 65535 | Its old word, all ones, now stands for every version | The same test and assertion | As strict |
-| `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | **Weaker: its workload was lightened after it failed.** The old test was starved, not wrong. `power-cuts` in outside/ replays Muon's steps on real peers, but is not in `make test` |
+| `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | **Weaker: its workload was lightened after it failed.** The old test was starved, not wrong. `power-cuts` in outside/ replays Muon's steps on real peers, but is not in `make test`. **Since undone:** it has its first workload again, and starts after the other real tests |
 | `was_owed_a_handover` leaves out only voters who were offline within 20 s after the anchor. `lack_backed` needs a dialable peer whose disk hangs | The first left out any voter who restarted later, and the second was true with nobody dialable | Stricter, and each has a new test | Stricter, both |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up` allows no late save again | It had been loosened | As strict as at first. LATE 16 is not fixed: it no longer shows on these seeds | As strict as at first |
 | `preshuffled_rows_are_read_in_order…` has a target of 11, not 4 | It is about lanes, which a data set of over 100 targets no longer has | The same assertions. `a_pass_draws_no_row_twice_though_none_is_used…` covers large data sets | Sound. It no longer covers a large data set that is preshuffled |

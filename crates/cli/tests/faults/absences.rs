@@ -22,11 +22,10 @@ fn a_restart_costs_no_download_where_every_peer_keeps_a_journal(run: &Run) {
     assert!(run.report.catch_up_s.count == 9 && run.report.state_sent_mb.max < 11.0, "{}", run.report);
 }
 
-/// Real peers would need three times the parameters for such a state, and more cores than a test has.
 #[test]
-fn nor_does_it_where_owners_step_simulated() {
-    let muon = ["run.padding_mb=66", "run.padding_width=128", "run.padding_optimizer=muon", "run.codec=fitted"];
-    for run in crate::play::simulated("restart-journal", &muon, Vec::new()) {
+fn nor_does_it_with_adamw_and_small_updates_simulated() {
+    let adamw = ["run.padding_mb=22", "run.padding_optimizer=adamw", "run.codec=rot1-1"];
+    for run in crate::play::simulated("restart-journal", &adamw, Vec::new()) {
         a_restart_costs_no_download_where_every_peer_keeps_a_journal(&run);
     }
 }

@@ -1,5 +1,6 @@
 //! A page in headless Chromium.
 
+use std::net::TcpListener;
 use std::process::Command;
 
 use fantoccini::{Client, ClientBuilder, Locator};
@@ -20,7 +21,10 @@ pub struct Browser {
 impl Browser {
     pub fn open(url: &str, read_page: &'static str) -> Self {
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0");
+        // With port 0 it takes one that is free in IPv6, and gives up if a peer has that one in IPv4.
+        let first = 20_000 + (std::process::id() % 10_000) as u16;
+        let free = (first..=u16::MAX).find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok()).unwrap();
+        command.arg(format!("--port={free}"));
         let mut driver = Program::start(command);
         let port = driver.says("started successfully on port ");
         // A container has no sandbox to offer, and little shared memory. The browser is to call nobody but the page.
