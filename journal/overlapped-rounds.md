@@ -63,3 +63,17 @@ Both runs were stopped early, so the checker did not see them, and their seeds h
 - **The busiest hundredth moves about 550 MB.** Less for fibre owners is more for cable's, whose sums lengthen the round.
 - **Fibre cuts about 3 s earlier than it did,** so a few percent more of the samples are stale. The loss gate assumes that all are.
 - **Owners now sum while their downlinks are full.** Real peers with four cores then fell behind, and were evicted. The simulator does not show that.
+
+## The result
+
+At 470835a3, with `factored`, 800 online and 400 s of churn, on seeds that nothing was tuned to. None broke a promise or needed an excuse, and none had a calm.
+
+| seed | epochs an hour | compute allows | median, longest and first epoch, s | MB: mean, busiest hundredth | worst class's samples used |
+| --- | --- | --- | --- | --- | --- |
+| 401 | 214.3 | 243 | 16.4, 21.7, 52 | 133, 577 | 70% |
+| 402 | 213.8 | 238 | 16.4, 22.2, 62 | 131, 578 | 73% |
+| 403 | **207.7** | 231 | 17.3, 22.5, 57 | 129, 574 | 73% |
+| 404 | 208.0 | 238 | 17.3, 22.3, 54 | 131, 582 | 78% |
+| 405 | 211.2 | 243 | 16.6, 21.8, 51 | 131, 589 | 70% |
+
+On that commit none of 370 new fuzz seeds failed: 150 from 310000000, 100 from 1000700000, and 60 each from 1000000001000 and 20000000001000.
