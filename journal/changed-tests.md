@@ -539,18 +539,10 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | The rig of `net/tests` and the lab's real peers use QUIC | It is the default | Not listed by its author | The same cases and assertions. **Less of TCP is tested,** though it is still the fallback |
 | The simulator's `overtaking` is off, except in storms from seed 7,000,000,000 on | Older seeds play as they did | Not listed by its author | Nothing older is looser. But as reviewed, no test or scenario turns it on, though real peers' messages now overtake chunks |
 | `check/circles.rs` takes peers as able to find each other in a run with a rendezvous | That is new | Not listed by its author | Stricter with a rendezvous, and the same without |
-| `mornings` in `nights.rs` and `a_forced_warrant_takes_the_fewest_voters_…` force the warrant where those away could confirm a round. So do the visitor's unit tests. In `unanchored.rs` the newcomer beside one voter of three waits ("Let no warrant leave out enough voters to confirm") | Together they demanded [WRONG 49](bugs/wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | **Weaker on going on.** The same faults and seeds, and nothing saved may be given up. New tests hold the unforced numbers | |
-| The model in `reading.rs` need not confirm beside a lock among two voters, and its planted fault `TrustsRestartedVoters` is played with a steward (the same commit and its sequel) | Both of two must now confirm, and without a steward every set has one to spare | The same property, with warrants and two planted faults more | |
-| `test_three_peers_train_a_batchnorm_network_…` compares the first layer's means in units of each column's spread | It failed on a mean of 0.85 that was 0.00015 off, of values near 10,000, which `float32` holds to 0.001 | The same tolerances: tighter for the four small columns, and looser for the four large | |
 | `forgeries_from_a_rostered_peer_are_refused...` plays five times its seeds (Forge with five times the seeds) | Yes: it demands that some forgery spoils a receipt, and with the new fields none of its twelve seeds did. Sixty give 22 | Yes: the same seeds and assertions, and more seeds | As strict. Each seed must still cost only time, and only the demand for coverage is easier |
 | `test_an_update_is_the_mean_weighted...` allows batches that missed their epoch (Have a guest say that the voters wait) | Yes: it was written beside the change that counts those as dropped. It is newer than 5a969e5 | Any other reason still fails it | Sound. A late batch may rightly be left out, and the mean is checked as before |
 | `a_peer_whose_link_cannot_carry_an_update…` sets `datagrams: None`; the two tests of `lab_run/hosts.rs` begin their search for ports by their process id; `upnp_forwards` and `forget_after` cover UDP (Carry connections over QUIC) | The first slows only TCP, which QUIC would go round. The second pair took the same ports when they started together | Yes: the same cases and assertions. The UPnP tests now also demand as many UDP forwards as TCP ones | Sound. But the first now says nothing of QUIC, which is the default |
-| `noise_stays_in_its_block_and_zero_blocks_stay_zero` allows 30 in place of 10 for codecs below one bit | It runs over every codec, and the new ones add up to 8.6 times a block's own variance | The same 10 for every older codec. Noise from the loud block would be 1e20 | |
-| The simulator's audit compares an update's divisor with its weight, where it used its samples | A noisy format lowers a contribution's weight | The same wherever no format is named, and otherwise exact to half a sample | |
-| In `test_cards.py`, `…a_new_state_would_overwrite…` and `…while_the_loop_is_elsewhere` hand in a whole epoch's rows in one step. The first also moves a parameter, and holds the sum back until the load | After a stall the node cuts early (seen: 49 of 64 rows), and the tests then waited for an epoch that needed their own top-up. The first also never loaded, as its gradients were all zero | The same assertions. Without the comparison before a load, the first now fails 4 times of 4, and passed before | |
 | `peers_that_dial_each_other_at_once_lose_nothing_and_keep_the_order` (Give messages a stream of their own) | It demanded one order for messages and chunks, which is no longer promised | **Weaker by the new contract, and no more:** a message may pass earlier chunks. Every other order, and that each arrives once, is still demanded | Sound: only a message may pass, and only chunks |
-| The checker lets a backed update be left though a signer ran, if no copy of it was left anywhere (`check/backing.rs`) | In seed 10000136 all three peers that had the update came back on older states. The fourth had signed while it was still fetching it, as promise 7 allows | The same seeds. It still blames if a running peer has the update, or a voter's disk has it, or there was a blackout | |
-| `two_fast_peers_with_three_slow_ones_give_no_round_up`, an expected failure for LATE 8, allows a late save | That is LATE 16, which has its own expected failure on the same swarm. It now came first | The same seeds, and any other violation still fails it | |
 | Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | **Weaker.** The old tests were not wrong. A later row has a new test of the defaults |
 | `Browser` moved from `volunteer/dashboard.rs` to `volunteer/browser.rs`, and takes its script as an argument | Two new tests use it | The same script and assertions | As strict |
 | `Hosts::play` in `hosts.rs` waits until every thread of the killed peers has ended | It waited only for the first. Under load, 2 of 16 runs then restarted a peer whose folder was still locked, which no power cut can do | The same faults and assertions | As strict. The old wait was wrong |
@@ -569,10 +561,14 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `each_matrix_of_gpt2_and_of_llama_is_a_shard` expects a head's rate of 43 over its width, and `test_the_optimizers_step_as_the_rust_defaults_do` a first beta of 0.9 (ee0e2bdf) | The defaults changed from 64 and 0.8 | The same assertions | Had no row. As strict |
 | `--optimizer muon` in outside/, and a test of `auto`, have `factored` in place of `fitted`. `noise_stays_in_its_block…` allows 30 for factored formats below one bit. `test_both_optimizers_learn…` tries factors in place of whitening (51ab958c) | The default changed, and whitening is gone | The same limits for every older codec | Had no row. As strict. But the usual ledger is too small to get any factor, so `dense-storm` was added, which also plays `fitted` |
 | The example `later_version`, which `test_another_protocol_version` runs, says that it speaks only version 65535 | Its old word, all ones, now stands for every version | The same test and assertion | As strict |
-| `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | **Weaker: its workload was lightened after it failed.** The old test was starved, not wrong. `power-cuts` in outside/ replays Muon's steps on real peers, but is not in `make test`. **Since undone:** it has its first workload again, and starts after the other real tests |
+| `restart-journal` has 22 MB of padding with AdamW, where it had 66 MB with Muon. The old settings are still played in the simulator, on the same 16 runs | Its seven real peers needed more cores than a test has: at a load of 200, one epoch closed after the last fault, where three are due | The same faults, times and limits, and a state of the same size. Real peers no longer replay Muon's steps in it; a unit test compares that replay with single steps | **Weaker: its workload was lightened after it failed.** The old test was starved, not wrong. `power-cuts` in outside/ replays Muon's steps on real peers, but is not in `make test`. **Since undone:** it has its first workload again, and starts after the other real tests with four of the runner's slots, not two. That eases its load, and it would still fail at 200 |
 | `was_owed_a_handover` leaves out only voters who were offline within 20 s after the anchor. `lack_backed` needs a dialable peer whose disk hangs | The first left out any voter who restarted later, and the second was true with nobody dialable | Stricter, and each has a new test | Stricter, both |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up` allows no late save again | It had been loosened | As strict as at first. LATE 16 is not fixed: it no longer shows on these seeds | As strict as at first |
 | `preshuffled_rows_are_read_in_order…` has a target of 11, not 4 | It is about lanes, which a data set of over 100 targets no longer has | The same assertions. `a_pass_draws_no_row_twice_though_none_is_used…` covers large data sets | Sound. It no longer covers a large data set that is preshuffled |
 | The all-reduce's model names a set by `may_name`, where it used `is_complete` (7408bf82) | With a head start a set is named before it is complete | The older models have no head start | Had no row. As strict |
 | `a_simulation_leaves_nothing_of_the_real_run_that_it_replaces` runs for 5 s, not 1 | On a machine at a load of 200 its real run drew no plot to compare. It has no fault | Yes: the same files are compared | As strict |
 | The all-reduce model also names sets before their uploads end. Two fixtures have one more field, five test trainers hand over their chunks one by one, and QUIC's test rig has new options that are off | The interfaces changed | Yes: no assertion changed | As strict |
+| `dense-storm`'s least size of a Muon step follows the contributions' formats. It was 0.15 for all. Changed after it failed | `1of64+` gives 0.108 by arithmetic | Stricter from `1of16` up, and lower below. No planted fault tests it | Accepted |
+| `punched-storm` has 8 peers for 10, half the target, and fewer and thinner dialable links. Changed after it failed | It was not shown to be wrong | Its threshold is the same, and it still fails in the same way | **Its workload changed without cause.** Uplinks that are measured too high may be the product's fault |
+| `outside/checker.py` accepts the settings of any earlier amendment | Amendments change them | The same without amendments. `amendment_checks.py` pins them only for backed or final updates | Accepted, with that gap |
+| The browser's driver is given a free port | It chose one that was taken in IPv4 | Yes | Accepted |
