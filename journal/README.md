@@ -68,6 +68,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [one-peer-a-machine](one-peer-a-machine.md) | the ranks of a `torch.distributed` job as one peer |
 | [one-command](one-command.md) | a job in the charter, and shards of which a peer needs few |
+| [a-new-users-trial](a-new-users-trial.md) | installing, the walk-throughs, the last version's programs, and the time to a first batch |
+| [silent-differences](silent-differences.md) | a loop's own loss, float labels, edits through `.data`, queues and memory banks |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
 | [graphics-cards](graphics-cards.md) | a sum that stays on the device, and a step that does not wait for it |
 | [checking-rows](checking-rows.md) | every drawn row checked against a fingerprint that shows none, or against other trainers' rows |
@@ -90,6 +92,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [factors](factors.md) | sending a matrix's strong directions apart, and the codes' noise on real models |
 | [short-rounds](short-rounds.md) | where a 400M epoch's time goes, and what shortened it |
 | [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |
+| [lean](lean.md) | a smaller step, stopping once enough is under way, and why the smallest uploads are not the default |
 | [capacity-with-adamw](capacity-with-adamw.md) | what 400M parameters cost when every replica runs the optimizer |
 | [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
 | [loss-gate](loss-gate.md) | whether the step at the owners, on small codes, learns as much in an epoch as AdamW with `rot2-4` |
@@ -118,9 +121,12 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [orders](orders.md) | export by the anchors, recovery and rollback |
 | [recovering-by-warrant](recovering-by-warrant.md) | what `recover` and `revoke` sign, and why late floors went |
 | [amendments](amendments.md) | changing the settings of a run, its end, and rolling upgrades |
+| [a-new-organiser](a-new-organiser.md) | every command tried on one run from the guide alone, and timed |
 | [superseding-orders](superseding-orders.md) | which of two orders counts, with no clock |
 | [telling-users](telling-users.md) | what is backed, saved and waited for, as users see it |
 | [watching-and-crediting](watching-and-crediting.md) | how held-out losses spread, which norm is shown, and lists of volunteers |
+| [a-strangers-review](a-strangers-review.md) | what a first reader could not follow, and which open bugs have no test |
+| [earlier-verdicts](earlier-verdicts.md) | each promise's verdict at three earlier commits |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [limits-of-any-system](limits-of-any-system.md) | which bugs no design can mend, and how the lab recovers and checks warrants |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

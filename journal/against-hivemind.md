@@ -33,7 +33,7 @@ One run each of two or three epochs, on a busy machine: 26 peers of the same mix
 
 No setting gets round the 40 s that a DSL peer needs to send, and a client is sent no result until it has sent everything. Only
 turning those volunteers away does, which takes its rate from 61 to 134 and leaves us a lead of
-[1.2 times](../docs/hivemind.md#without-dsl).
+[1.2 times](earlier-measurements.md#without-dsl).
 
 After a kill its clients wait out the round's timeout, so we cut that from 150 s to 90 s. A healthy round takes about 58 s. Two of
 its twelve runs had slow epochs with no fault, and we did not find out why.
@@ -61,4 +61,40 @@ int8 gives each 256 values one scale. The step counter's gradient is 8, and the 
 that alignment in the small model). A mark, a batch's share of the epoch, is a fraction of that block's unit of 8/127, so unbiased
 rounding mostly makes it zero. The gap closed in the epoch in which that peer passed its 94th batch, as we had predicted. It also fits the
 forty: the shortfall is about one peer's share, and it is nearly gone after the fault, when those marks had been used up.
-So the gauge was at fault. It is exact at f32, which is all that the harness now runs.
+So the gauge was at fault. It is exact at f32.
+
+## Each side's best compression
+
+The goal was twice hivemind's rate without DSL. On the stand-in that cannot be had: it made 134 uncompressed, and compute allows 189. We hoped for it on a larger model, against 8 bits.
+But hivemind also ships PowerSGD, which at `lean`'s bytes stays near the compute limit at 240 MB too. Any lead that is left lies in loss for the same bytes, and in faults, and we measured neither.
+
+The padding became matrices, for Muon and PowerSGD. hivemind's 8-bit codec raised a `TypeError` under the newest NumPy, so the script pins an older one. The script also called `.ci/routers`, which no longer exists.
+
+All runs are of b9e7aecf, with overlap and no fault, on one machine of 32 cores and 128 GB. Those of 50 MB ran two at a time.
+
+| MB | peers | system | rate | epochs, s | MiB: median, most | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50 | 40 | swarmstep-lean | 228.4 | 15 16 16 16 16 | 717, 767 | 4.6 |
+| | | swarmstep-f32 | 182.0 | 19 19 21 21 | 835, 1170 | 10.7 |
+| | | hivemind-powersgd | 224.1 | 17 15 16 16 16 | 1187, 1323 | 9.5 |
+| | | hivemind-8bit | 133.6 | 44 19 18 | 1171, 1561 | 9.2 |
+| 50 | 32 | swarmstep-lean | 182.3 | 19 20 20 20 | 691, 756 | 2.9 |
+| | | swarmstep-f32 | 178.6 | 20 20 20 20 | 835, 1124 | 8.2 |
+| | | hivemind-powersgd | 178.6 | 20 21 20 21 | 1187, 1230 | 6.4 |
+| | | hivemind-8bit | 151.5 | 40 11 20 | 1155, 1475 | 7.4 |
+| 240 | 32 | hivemind-powersgd | 175.9 | 20 21 21 19 | 3182, 3341 | 11.7 |
+| | | hivemind-8bit | 80.0 | 51 39 | 2997, 3677 | 13.1 |
+| | | hivemind-8bit | 82.5 | 49 38 | 2993, 3674 | 13.6 |
+
+What gave no figure:
+
+- **Our three runs at 240 MB.** After the harness's 180 s, the fibre peer whose log we saw had 212, 194 and 234 MB of the first weights. The founder's uplink alone would serve 31 peers in 198 s,
+  so the newcomers seem to have gained almost nothing from each other. [The changes for crowds](uneven-swarms.md) came later, and we have not run this since.
+- **hivemind with forty peers at 240 MB.** They need 118 GiB or more. With 8 bits its one epoch ran into a timeout of 150 s, and with PowerSGD 13 peers died.
+  The harness kills hivemind's peers, and their files stay in `/dev/shm`: 23 GB by the end. Clear it between large runs.
+- A second PowerSGD run at 240 MB, and the repeats at 50 MB, for lack of time. The host was busy during the runs of forty at 50 MB.
+
+## Two hashes
+
+In five of the nine `lean` epochs the harness counted two different models. It labelled each loop's parameters with the newest epoch in `seals()`, which is the node's and can be ahead of what `step()` has loaded.
+It now goes by `epoch`. Ten peers then had one model in each of 16 epochs, while `seals()` was ahead seven times. The forty peers have not been run again.

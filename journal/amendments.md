@@ -58,8 +58,8 @@ Two further ranges, from 300 and (with `--one-state`) from 500, were stopped bef
 | seed of that range | what the checker said | |
 | --- | --- | --- |
 | 572 | A saved checkpoint was deleted. Two branches had each paused by a skip on one state, and the loser's holders deleted their files of it. The saved one's five holders kept theirs | Such a twin is now kept |
-| 313, 352 | A wait for a newer state had no cause, at the instant of the anchor that ended it, 30 ms and 4 ms before the peer said so | Not mended. No link to amendments was found |
-| 568 | A peer with a replaced disk told epoch 6, after 7 on a branch of its own | Not traced |
+| 313, 352 | A wait for a newer state had no cause, at the instant of the anchor that ended it, 30 ms and 4 ms before the peer said so | [Mended since](fuzzing.md#three-seeds-that-amendments-left-untraced) |
+| 568 | A peer with a replaced disk told epoch 6, after 7 on a branch of its own | [The checker's mistake](fuzzing.md#three-seeds-that-amendments-left-untraced) |
 
 Seeds 700 to 799 passed on a later commit, with overlapping rounds.
 
@@ -81,3 +81,9 @@ A reviewer who had not written the code found two faults that no seed had.
 - **Rows were dealt by the first target.** After a large rise, a pass could have fewer rows left than an epoch needs.
 
 One is not mended: when a batch of up to eight replayed steps ends on a wrong hash three times, its first update is blamed. That costs a download.
+
+## A value that is already in force
+
+`amend` signed only what differed from the settings at its epoch. So `--lr 1 --checkpoint-every 7 --from 12` at a rate of 1, and then `--lr 0.25 --from 8`, left the rate at 0.25 for good.
+A value that is named with `--from` is now signed, unless that very amendment is signed already. Keeping every change would have been wrong too: `--cool-down` works out a peak rate that nobody named,
+and that would have undone a later `--lr`. It names one only if the fall begins off the peak, as it did.

@@ -570,5 +570,22 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | The all-reduce model also names sets before their uploads end. Two fixtures have one more field, five test trainers hand over their chunks one by one, and QUIC's test rig has new options that are off | The interfaces changed | Yes: no assertion changed | As strict |
 | `dense-storm`'s least size of a Muon step follows the contributions' formats. It was 0.15 for all. Changed after it failed | `1of64+` gives 0.108 by arithmetic | Stricter from `1of16` up, and lower below. No planted fault tests it | Accepted |
 | `punched-storm` has 8 peers for 10, half the target, and fewer and thinner dialable links. Changed after it failed | It was not shown to be wrong | Its threshold is the same, and it still fails in the same way | **Its workload changed without cause.** Uplinks that are measured too high may be the product's fault |
+| `punched-storm` has the workload of 6e2efd51 again | The change above had no cause. [The product was at fault](hole-punching.md#uplinks-that-seemed-too-fast) | It is the first workload, with the same threshold | As strict: the function is the first one, line for line |
 | `outside/checker.py` accepts the settings of any earlier amendment | Amendments change them | The same without amendments. `amendment_checks.py` pins them only for backed or final updates | Accepted, with that gap |
+| `check/anchors.rs` takes its quorums from `check/quorums.rs`, and `may_fork` counts from the rivals' signers (4762601f, 6ba208e1) | Warrants and the steward let fewer than a quorum sign | Read as a whole, from 5a969e5 to 31daad28 | As strict where there is no warrant and no steward, and stricter there on forks, since only a signer's old disk excuses one. **Looser by the protocol's own rule otherwise:** with the steward among seven voters, one signer's snapshot excuses a fork, where it took three. The guides admit that |
+| `outside/swarm.py` can play Muon, amend, and mix releases. `hold` lets a client end by itself | A run can now end | Not listed by its author | As strict. The default run has the same settings. A client may end only with code 0 after it was told that the run is over, and `trainers_finish_with_the_last_checkpoint` fails any run in which it was told so wrongly |
+| `outside/__main__.py` has more cases and checks, gives each client one thread, and under Muon reads states through `Lineage` | A coded step cannot be recomputed | Not listed by its author | As strict under SGD, with every old case and check. Under Muon, which is new, ancestry rests on the seals, so it adds to the SGD runs and cannot replace them. It gave no share for a run without answers, and counted a run that tested little as plainly held: both are mended |
+| `outside/client.py` records weights and owners, can train through PyTorch, and stops at a run's end | New features | Not listed by its author | As strict. With the default workload it draws the same random numbers, hands in the same batches, and records every answer that it did |
+| `outside/record.py` reads under a lock, and returns a copy | Amendments come from a second thread | Not listed by its author | As strict. No event is lost or changed |
 | The browser's driver is given a free port | It chose one that was taken in IPv4 | Yes | Accepted |
+| Three tests in `test_cards.py` edit through PyTorch's own `.data`, not `parameter.data` | Writes through that are now counted, so the tests would no longer reach the later comparison that they are about | Yes: the same edits and assertions | As strict |
+| Two expected failures left `test_known_issues.py` | Both are mended | `test_tokens.py` compares `model.forward` with one process. The weighted sum of float labels must now raise, and match one process once it is given `weight` | Sound. The second is now an error that the user sees, and not a right count |
+| `assert_codes_follow_exact_steps` allows the new step of `lean` 11%, not 6% | It takes every codec's step, so it met this one and failed, with 10.1% and 6.3%. A code lags by as many steps as it adds variance: 4.85 here, and 2.72 for 1 of 16 | The same for every format that it had. The new limit is the old one times that ratio, rounded up. The gate measures what the lag costs | **Looser for the codec that is now the default, and changed after it failed.** Every older format keeps its 6%, and the new limit follows from the variances. So this test does not show that the smaller step is harmless: only the gate can |
+| The lab's checker does not take a peer to know of a wiped peer's epoch if it came to that number only after the wiped peer's start, and under 5 s before its answer (`check/lives.rs`). Changed after seed 1000000000568 failed | [The number came from a new seal](fuzzing.md#a-lower-epoch-seed-1000000000568), 50 ms old, and nobody in reach knew of the old one | Looser in just that case, which it counts as `epoch_forgotten`. A new test pins both edges | **Looser, and changed after it failed.** The old check was wrong: it demanded knowledge of a seal that was still on its way. The peer's epoch did fall, which is WRONG 6, and is still counted as an excuse. Accepted |
+| It gives a skip 3 s to reach a peer that is on the skip's parent (`check/convergence.rs`). Changed after seed 1000000100022 failed | A skip from 4 to 7 reached two peers 20 ms apart. No two take it in one instant | Looser in just that case. A new test pins both sides of the 3 s | **Looser, and changed after it failed.** The old check was wrong for any skip of two numbers. The allowance needs the very parent of the skip, and so the same state. Accepted |
+| `backed_answers_after_a_pause_are_fresh` in outside/ judges only pauses of over 1.5 s, and every backed answer after one. Its planted fault's pause lasts 1.51 s | It demanded of a pause of 20 ms what [no answer from memory can give](bugs/wrong-09-stale-after-a-pause.md#what-is-left), with or without a pause | **Looser for shorter pauses,** which `backing_lapses_in_time` and `backed_answers_agree_with_what_is_saved` still bound. Stricter for longer ones: it judged only the first answer | **Weaker: all its recent failures would have passed, with the same answers.** The strict checks are there to allow none of the admitted limits. **Restored,** with its planted fault. The new one stays beside it, as `backed_answers_after_a_long_pause_stay_fresh` |
+| `trouble.rs` demands that the spike's warning name the last sound checkpoint that is on a holder's disk. It demanded one no older than the last but one before the spike | That one may have been deleted by then, so it demanded advice that `rollback` refuses | It pins one checkpoint, bounds the sound epoch from below, and demands that every listed checkpoint is on the disk | Sound. Looser on the checkpoint's age, as it must be, and stricter on which one it is |
+| Tests read `Audit::tip` and `Audit::seal`, where they read `Entry::seal` | An audit no longer holds its seals | The same assertions, and three more cases | As strict |
+| Three tests follow `lean` and its new field, or read `Exchange::arrived`: in `scenario/tests.rs`, `tests/formats.rs` and `storage/tests.rs` | The default and an interface changed. The third, which is new, took a state from the disk for a download | Not listed by their authors | As strict |
+| In outside/, Muon has `lean` by default, the dense check expects its smaller step, and the trained share moves to `reach.py` | `lean` is the new default | `--codec factored` plays the old runs. The share also counts up to three epochs' time after the last update, and decides no verdict | **Not reviewed:** the reviewer wrote it |
+| The new test of frozen receivers in `transfer/tests.rs` is an expected failure | It was not wrong. It failed, and the system is not mended | No: the assertion is the same, but it now records LATE 57 | Not reviewed |

@@ -40,6 +40,22 @@ than it did, since joiners now take turns.
 | | 106 | **101.9** | 35.1, 37.0 | 0.998 | 1.85 | 226, 584 | 0.75 |
 | target | | 80 | 1.5 times | 0.95 | 2.5 | 340, 700 | 3.5 |
 
+#### After QUIC
+
+Seed 2, shortened on both sides with `--set duration_s=150 --set event.0.at_s=115`, so seven epochs a run. The commits ran in turn on an idle machine, and no run broke a promise.
+
+| | 5a969e5 | 31daad28 |
+| --- | --- | --- |
+| epochs an hour | 181.1, 182.0, 180.2 | 173.5, 173.5, 172.1 |
+| longest epoch, s | 21.0, 21.7, 20.7 | 24.4, 23.2, 23.7 |
+| gathering; fetching, s | 1.2; 1.5 to 1.8 | 2.1 to 2.3; 2.5 to 3.1 |
+| CPU s an epoch: median peer; busiest | 0.73 to 0.77; 2.9 to 3.0 | 2.26 to 2.28; 7.4 to 7.5 |
+| share of the machine in use; share of the time that it was saturated | 0.29 to 0.32; 0.01 at most | 0.85; 0.5 |
+| MB: median peer; largest | 232; 601 to 612 | 238; 584 to 600 |
+
+That is 4% slower, at three times the CPU, and the machine now sets the pace. We put it down to QUIC's cost for each byte, but made no run with `SWARMSTEP_QUIC=0` to confirm it.
+Village was not timed after the later changes to QUIC, nor again beside fb9ded4. Before QUIC, full runs on three seeds gave 161, 167 and 183, and earlier ones 160 to 182.
+
 #### An hour
 
 Village with its churn for an hour, at 38d02fb, across 30 machines of 2 cores, none of which was the limit
@@ -366,6 +382,24 @@ that other work kept full. The int8 ones were at 09b7f62 on a quiet machine, and
 [meant to be f32](against-hivemind.md#a-mistake). Their victim took in a quarter of the bytes, so it was struck late, and
 perhaps not while summing. Where they read under the target of 1,638 samples,
 [the gauge is wrong](against-hivemind.md#too-few-samples-at-int8): it is exact only at f32.
+
+### Without DSL
+
+**Most of our lead comes from not waiting for the eight DSL peers,** who need 40 s to send a gradient. hivemind counts all forty peers in every epoch, and we count those who are in time.
+Without them we are only 1.2 times as fast, and miss both targets:
+
+| epochs an hour: 32 peers, no fault, one run each | hivemind | swarmstep | ratio |
+| --- | --- | --- | --- |
+| overlap | 134 | 167 | 1.24 |
+| no overlap | 82 | 99 | 1.20 |
+
+    sed '/^name = "dsl"$/,$d' bench/versus/forty.toml | sed '$d' > no-dsl.toml
+    bench/versus/run --scenario no-dsl.toml --faults none --runs 1 --side-by-side 2 --tune matchmaking_s=15
+
+That swarm's compute allows 189 epochs an hour with overlap. Without overlap, its compute and cable's upload allow 118.
+
+For this model `init` would choose `int8`, with which the DSL peers count too. All forty then closed 196 to 213 epochs an hour with overlap (six runs), and 143 to 145 without (four).
+hivemind can compress gradients as well, but was not run so.
 
 ## Training, and other systems
 

@@ -70,3 +70,5 @@ No real run has passed yet. In the last, the two who were blamed had found the s
 The public DHT: its delays, how long it keeps a record, and the traffic. IPv6. A router whose outside port is not the peer's own, for which the guess is wrong. The simulator charges no bytes for lookups.
 
 A fourth run of founders-gone on real processes, with the final code on an overloaded machine, let the newcomers in within 45 s, and took 68, 30 and 65 s for the three later moves. One peer broke promise 4, which is not traced.
+
+A fifth, of bf7a4a02 with seed 31, ended at 510 s and had priority on a busy machine for its first six minutes. The first three times were 28, 25 and 21 s, and the checker found no violation and used no excuse. But after the last move our script found no seal that every peer had told in the 80 s that were left. The record was deleted before that was explained.

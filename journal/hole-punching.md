@@ -72,6 +72,57 @@ In the two runs where we looked, no full roster had a hub, since many pairs were
 
 With those, and the nominees in their new order, seed 11 gave **204 an hour with punching and 116 without**, over 170 and 130 s. Thirteen peers owned chunks, so at least nine undialable ones, and no promise broke.
 The machine was still overloaded, and the lab said that it set the pace. **A second pair went the other way:** over 100 s, seed 12 closed one epoch with punching and three without, which is 47 an hour against 116.
-That was not traced. So the real gain is not established, and needs an idle machine.
+
+**With processor time the gain is steady.** We gave the lab priority over the machine's other work, and played seed 12 again on 31daad28, with no fix: 324 an hour over 150 s.
+So we put the 47 down to starved processors, though that run's record is gone. Then, in turn and for 100 s each, on a development build with the draft of the fix below:
+
+| seed | with punching | without |
+| --- | --- | --- |
+| 21 | 322 | 158 |
+| 22 | 323 | 138 |
+| 23 | 368 | 140 |
+
+No promise broke. From the third epoch on, one takes 9 to 14 s with punching and 25 to 27 s without. The second takes 26 s either way, since nobody punches until uplinks are measured.
+On seed 12, 3 s of each epoch went on the deciders' fetching from four cable lines.
+
+## Who should serve, and when
+
+A group of 32 with no fibre has 120 MB/s of uplink, of which 112 are cable's.
+
+| swarm | what those must carry in an epoch | roofline | epochs on 31daad28, 200 online |
+| --- | --- | --- | --- |
+| cable-town | 26 uploads, 32 updates and a sum, of 50 MB each | 25 s | 33 to 35 s, and 37 to 43 with 800 online |
+| no fibre, `factored` | on each cable line 11.4 s of upload, 5.4 s of steps and 1.3 s of sums | 18 s | 22.7 s |
+| a tenth dialable | with hubs the uplinks are lexicon-400m's, so compute binds | 15 s | 20 to 24 s, and twice over 40 |
+
+Without fibre, dialable cable sends 29 to 32 of its 35 Mbit/s, and undialable cable 23 or 24. The difference is the sums and the deciders' copies, which only dialable peers and hubs send, while the others idle.
+With a tenth dialable, one long epoch had eight owners evicted, and the other followed a change from six groups to seven.
+
+We guessed that the order was at fault: a peer's own parts go ahead of the update, so whoever lacks it at the cut waits for 12 s. Each variant was a line or two behind a switch, and none was committed.
+The cells are the usual epoch in seconds, and in brackets epochs an hour, on seed 1 with 200 online.
+
+| variant | no fibre | cable-town | open-lexicon |
+| --- | --- | --- | --- |
+| as it is | 22.7 (146) | 34 (110) | 20.2 (181) |
+| everybody serves updates ahead of its parts | 22.8 (146) | 32.5 (108) | 20.3 (180) |
+| only undialable peers do | 23 (145) | | |
+| the sums get a head start though uplinks are full | 19 to 24 (140) | | |
+
+Serving three chunks for each part, with `lean-1of8`, gave 173 an hour against 174 without fibre, and 232 against 227 on lexicon-400m, where the usual epoch was 15.5 s both ways.
+
+**The guess was wrong.** On cable-town undialable cable had the state after 8 s and not 21, and no seal was held, but the dialable uplinks were as full as before. None was kept.
+What binds is the second level's owners: each sends its slice to seven deciders and every group, 12 s by our count with 200 online, and then its own upload. More such owners, or hubs among them, should help.
+Every peer derives that list from the roster, so it needs a new run rule. It was not tried.
+
+## Uplinks that seemed too fast
+
+The fault case `punched-storm` often sent next to nothing through holes. Its dialable peers took 1.5 MB/s for 5 and 36, and then nobody need punch. Reading the code gave two causes, which were not measured apart.
+
+- **The first burst was believed for good.** The shaper passes 128 kB at once, as cable modems do. An estimate fell only once the link had been full for 2 s, and a contribution of 1 MB never fills it for that long.
+  Now the first spell of 512 kB, or of half a contribution if that is less, replaces the estimate, and shorter bursts cannot raise it. A unit test with that shaper reads under 1.5 times the truth.
+- **The case sat on the threshold.** With exact speeds its spreading takes 1.2 s under SGD and about 0.9 s under Muon, and punching began at 1 s. That is a large part of so short an epoch, so it now begins at a quarter of a second.
+
+The case has its first workload back. On seeds 10202 and 10407, with storms of 80 s, it held under both optimizers. Under SGD 296 and 420 MB went through holes, and under Muon 15 and 27 MB. It demands 5.
+Those runs had a draft of the rule, in which served chunks could replace the estimate too.
 
 Not tried: real routers, IPv6, and predicting the ports of a symmetric NAT.

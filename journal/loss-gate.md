@@ -126,4 +126,16 @@ In those three runs with factors, the factors' own rounding was modelled. The ne
   contributions agree less here, which flatters the default's shared rotation.
 - Each class kept one code. A swarm in which cable falls to a coarser code is not the one that was tested.
 - Groups have 32 members here, and 64 in a large swarm. A sum's noise is in proportion to its parts', so that should not matter.
-- **Smaller codes were not tried at width 128.** The control fails by so much there that a batch four times as large would still fail it, and 1 of 8+ might then pass. That takes some 15 core-hours.
+
+## With four times the batch
+
+At width 128 with `rows_each=12`, and `down=1/32` for the owners. Each side had one try, at the settings of gate.plan.
+
+| | seed 0 | seed 1 |
+| --- | --- | --- |
+| the old default | 2.4635 | 2.4553 |
+| the control | 2.4919, +1.15% | |
+| `lean` | 2.4686, +0.21% | 2.4650, +0.40% |
+| `lean-1of8` | 2.4862, +0.92% | 2.4775, +0.90% |
+
+Both pass, and the control fails. But a default that was tuned for this batch might well make `lean-1of8` fail.

@@ -53,10 +53,30 @@ its decay began a step later, which gave it 7% more learning rate in all.
 
 `python -m bench.finetune` repeats it with equal schedules, and 192 held-out rows. From 3.295 the swarm reached 2.469 in one
 run, and one process 2.445, 2.446 and 2.438. That is 1.07% above their mean, and still a miss. With `codec = "int8"` one
-run reached 2.445, which is 0.09% above. So the codec is the likely cause: three contributions average out little of its
-noise, and `init` does not know how many volunteers will come.
+run reached 2.445, which is 0.09% above. So the codec was [the likely cause](#why-two-bits-lost).
 
 Large data sets have since been given [passes](distinct-rows.md#passes) in place of lanes.
 
 **Stepping aside** goes by other programs' processor time, which can be read in the same way everywhere. The keyboard would take code for each desktop, which we could not try.
 It is off by default, since a machine that always runs something else, such as a second trainer, would never train. It was tested only with made-up counters.
+
+## Why two bits lost
+
+**The guess was that three contributions average out too little noise. More hardly help.** One process took the same 30 steps through the Rust codecs, by `bench/codecs/exchange.py`, which protects no small rows. These are one run each, on the same rows:
+
+| codec | contributors | held-out loss | over `f32` |
+| --- | --- | --- | --- |
+| `f32` | 3 | 2.4515 | |
+| `rot2-4` | 3 | 2.4621 | 0.43% |
+| `rot2-4` | 8, and so other dropout masks | 2.4604 | 0.36% |
+| `rot2-4`, but the tied embedding exact | 3 | 2.4586 | 0.29% |
+| `rot4-4` | 3 | 2.4555 | 0.16% |
+
+A pretrained model's gradient is very uneven. At the first step, 3 of the embedding's 768 columns had 91% of its energy. A rotation spreads a block's noise evenly, so `rot2-4` added 14% to the whole tensor, but 440% to its median column.
+For the MLPs' first matrices that was 10% and 75%. Adam divides each value by its own size, noise included, so those columns learn more slowly. The embedding accounts for only a third of the loss.
+
+A gain for each column might mend that at two bits, but is a new format, and was not built. `init` now stops at `rot4-4` for a job's `model`, which costs a third more traffic, where `int8` would cost 2.6 times as much.
+Other files keep their codec, since they are older than this choice.
+
+With that default, `python -m bench.finetune` reached 2.4504 in one run: **0.30% above one process's mean.** The volunteers counted 152, 165 and 164 samples. One process's seed 0 gave 2.445 again.
+The real swarm's 1.07% is more than the table's 0.43%. Each run draws other rows, and the table's `f32` is itself 0.35% above that mean, so chance may explain it.

@@ -80,6 +80,9 @@ only 68 to 70%** of its 182, 238 and 247 with no loss. TCP with no loss gave 166
 over 1,000 s a run for their host, against 20 s above, so we cannot say whether the change or the stalls did the harm. It sent no
 less, and was reverted. **The 93% therefore rests on one run.**
 
+On bf7a4a02, seed 31 gave 160 with no loss and 145 at 1%. That ratio shows nothing: it was a development build on saturated cores, and with no loss too every epoch evicted two to eleven owners as collapsed.
+We did not separate the load from that day's changes to eviction, acknowledgements and the measuring of uplinks.
+
 In three homes of the forty, with no loss, a housemate sent pings, and in two more it uploaded by the kernel's Cubic:
 
 | | added delay, ms: median, 90th, 99th, longest | its upload in the worst 3 s, Mbit/s of 35 |
@@ -117,7 +120,7 @@ poisoned peer was never refused. LATE 47 was chance: it shows in about one seed 
 - **noq 1.7.0 panics** (`advance out of bounds`) when a batch begins with a short packet of the handshake and the next does
   not fit in its size. It aborted one test on a loaded machine, and 200 handshakes at 30% loss showed it at once. Packets now go one
   by one until 16 kB are acknowledged. By reading, asking for fewer acknowledgements also lets a stranger cause a panic, with a large
-  `min_ack_delay`, so we do not ask. That costs processor time.
+  `min_ack_delay`, so we did not ask. [We now refuse that parameter, and ask](real-400m.md#the-networks-thread).
 - **A connection's own window collapsed under random loss,** since any passing delay of 40 ms made a loss look like
   congestion: a fibre peer carried 40 of 300 Mbit/s. The steady floods of the paused-time tests had hidden that.
 - **A starved machine looks like a queue.** With 26 peers and ten busy loops on two cores, epochs took 2.6 s against TCP's 1.9.

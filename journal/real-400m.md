@@ -20,6 +20,14 @@ with the tunnels between the machines. Is the gap still there if they have eight
 
 **The fifth.** Most of the remaining loss came with owners that were replaced though sound. Does a longer doubt end that?
 
+**The sixth.** Eight cores did not close the gap, and TCP nearly did. On one machine a fibre owner's network thread takes 12 ns a byte, but
+there is only one group, and other work hides any queue. What do the owners wait for in `gathering`: their cores, QUIC's rate, or the tunnels?
+
+**The seventh.** They waited for their network's thread. Do the changes that relieve it end the false evictions, and how near
+is the recalibrated simulator, with `factored` and with `lean`?
+
+**The eighth.** What does the released code close over twenty epochs on new seeds, and with owners killed at a round's peak?
+
 ## On a hundred machines
 
 `lab run scenarios/lexicon-400m.toml --online 100 --hosts ...`, seed 13, with churn: one peer on each virtual machine of four EPYC cores, joined by tunnels
@@ -46,7 +54,7 @@ sends its sums, all at once. Its network's thread, which also emulates the link,
 Such an owner fell behind and was replaced at once, and the parts that were sent again slowed the next. Where owners step a large model, one must
 now seem slow for about 3 s first. That gained 28 an hour on four cores, and nothing on eight.
 
-Not tried: a lower priority for the sums than for the network, fewer acknowledgements, or QUIC on a thread of its own. Its profile is flat, with 6% in `malloc`.
+[The network's thread](#the-networks-thread) has what came of that. This section and the next three are from before it.
 
 **Deaths,** on seed 401 before the longer doubt. The script was to kill the host of epoch 4's leader for 15 s, and so killed each successor too: 20 in 64 s, with nine of the ten dialable fibre peers.
 That epoch took 110 s. Later a keeper was killed just after its step, and a group's owner frozen for 20 s while it summed. No promise was broken, no excuse used, and all caught up within 31 s.
@@ -100,3 +108,74 @@ With PyTorch on the CPU (`bench.full_size --kind muon --peers 2 --dialable 1`, s
 
 We had blamed the copy for the 2.1 to 2.8 GB that were measured earlier at 151M. **But those figures did not fall.** They were of owners, who hold their shards' optimizer state twice until the seal:
 6.4 GB at 400M, divided among them. We have no run with the copy of a peer that owns nothing, so what streaming saves there is not measured.
+
+## The network's thread
+
+We logged every peer's chunks, its budget's rounds, and its network thread's running and waiting time. Seed 13, 100 machines, **one short run each,** so a few an hour are noise.
+
+| | epochs | an hour | owners replaced | a fibre peer's network thread: running, waiting for a core |
+| --- | --- | --- | --- | --- |
+| 31daad28, `factored` | 2 | 146 | 7 | 47%, 16% |
+| the same by TCP | 4 | 182 | 0 | 33%, 11% |
+| by QUIC, with an acknowledgement for eight packets and the arithmetic at `nice` 5 | 3 | 156 | 3 | 50%, 12% |
+| with all the changes below, and a better forecast | 3 | 169 | 0 | 39%, 10% |
+| the same with `lean-1of8` | 5 | 212 | 0 | 36%, 11% |
+
+**The roofline.** A fibre owner has 15% of a group of 50. It takes about 300 MB in an epoch, which is 5 s of its downlink, and sums 2.4 billion values, which is 10 s of a core at the 4 ns that we measured.
+Its network thread was full at about 400 Mbit/s, or 19 ns a byte. Of that the cipher was 4%, noq a fifth, the kernel and its page faults over a third, and the rest was flat. The tunnel between the machines took two thirds as much again.
+While four threads summed, the network's had half a core, and packets waited over 100 ms in its socket. Its uplink then seemed to have collapsed, it was evicted, and the epoch took 26 to 29 s.
+
+| change | its gain |
+| --- | --- |
+| Fewer acknowledgements. TLS now refuses the parameter with which a stranger could make noq panic | In one owner's steady 130 Mbit/s, the thread fell from about 54% of a core to 45% |
+| A large model's arithmetic runs at `nice` 5, on Linux | While it summed, the thread waited about 35% of the time and not 48% |
+| The emulated socket hands over many datagrams at once, as the kernel's does. noq reads for only 50 µs at a turn, so single ones had kept a backlog from being batched | Not measured alone |
+| On many hosts, the emulated link has its own thread. That also takes the system calls off the network's thread, where a volunteer's peer has them | With the row above, 45% to 35%, and 490 Mbit/s at 70%. The machine's total did not fall |
+| Freed blocks under 64 kB keep their pages | Page faults had been 6 to 12% of the thread. Not measured alone. Peak memory did not rise |
+| An owner that is still faster than most is not evicted | Not measured alone |
+
+**Wrong guesses.** That the gap was in `gathering`: that stage includes the head start, and so any late upload. Without evictions the loss is spread along the whole chain, since every job takes up to twice as long in mid-round as on idle cores.
+And that the step was charged double: in mid-round it takes what was charged.
+
+| job in mid-round, before the faster kernels | median | on dialable fibre | was charged | by the new rule |
+| --- | --- | --- | --- | --- |
+| encode, s | 1.0 | 1.9 | 0.5 | 1.0 |
+| sum, ns for a value and a core | 3.9 | 4.1 | 1.9 | 3.9 |
+| Muon, over `Shard::cost` | 0.73 | 0.82 | 0.5 | 0.65 |
+| apply the step, s | 0.43 | 0.63 | 0.52 | 0.50 |
+
+One rule fits all four: four threads are twice as fast as one. The rates of `factored` were then lowered by what its faster kernels gain.
+
+Not tried: another allocator, reusing the optimizer's buffers (page faults are a fifth of its time), uploading while encoding, and holding the optimizer's state only once.
+
+## The result
+
+At 71faef38, with the new costs in the simulator, on new seeds. 100 online with churn, each on a virtual machine of four cores, and packets of 1,500 bytes. Each row is one run.
+None broke a promise. The checker compared hashes and samples, and recomputed no update.
+
+| codec, seed | epochs | an hour | simulated | median and longest epoch, s | owners replaced | peak memory, GB: median, most |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lean`, 7101 | 20 | **181** | 221 | 19.4, 25.0 | 20 | 1.8, 2.8 |
+| `lean`, 7102, with two deaths | 19 | **175** | 214, without them | 19.8, 28.5 | 22 | 1.8, 3.4 |
+| `lean-1of8`, 7103 | 8 | **203** | 220 | 17.4, 20.1 | 3 | 1.8, 2.7 |
+
+A fibre owner was killed while it summed, and later a keeper just after its step. Each came back after 20 s.
+
+**With `lean` the simulator is still not within 10%:** real peers close 18% fewer epochs. With `lean-1of8` they close 8% fewer.
+On seed 7101 `gathering` took 5.4 s and not 2.8, and `fetching` 1.0 s and not 0.5. In most of its first twelve epochs a group's owner was evicted as *stuck*.
+**That is not traced, and is the next thing to look at.** The eight epochs of seed 13 above had no eviction, but the rules for it in `allreduce/` changed in between, and so did the machines.
+
+## Headers, and the long epoch
+
+Commit 68d8e1cc charges 62 bytes for each full packet, or 4.4%. **It is reverted, so the simulator's links are still that much too fast.** With it, and its other change below,
+`epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out` had an epoch of 70 s where 60 are allowed. **That is a fault of the system, and it is not fixed.**
+
+We traced the earlier 65 s epoch of the keepers' test. Churn stayed low for 43 s while dozens of owners were lost, since only the keepers' dropouts count, and each new leader of the round counts from zero.
+But counting every delegate's dropout did not help. These are the longest epochs of that test's swarm on seeds 1 to 16:
+
+| | median | the three worst |
+| --- | --- | --- |
+| 31daad28 | 33 s | 50, 52, 57 s |
+| with headers, the new costs, and every dropout counted | 31 s | 45, 45, and no epoch in 80 s |
+
+In that last run, on seed 5, the round's leader fell asleep four times, once just as the sums were gathered. So both tests pass by their seeds, and any change of timing may fail them.

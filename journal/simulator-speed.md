@@ -75,3 +75,10 @@ The machine gave no cache counters to prove that.
 Two guesses were wrong: that threads waste CPU time on a busy machine, and that something grows with the roster at 800.
 Three times would need fewer messages, such as several small chunks under one order and one acknowledgement. That changes the protocol, and we have not tried it.
 Longer spans would keep each machine in the cache, but would make the simulated network less true.
+
+## A fuzz seed: no gain
+
+A seed costs 2.9 CPU seconds in a release build, over 1,825 seeds of 31daad28. The profile of 45 seeds is as flat as that of 400M: the allocator 9%, `memmove` 3.5%, finding a key in a roster 3.3%, BLAKE3 2.9%, and nothing else over 2.5%.
+
+We guessed that the lookups spent their time hashing 32 bytes, and now hash a key's first eight. Five seeds gave the same records bit for bit, in 28.5, 24.9 and 25.2 CPU seconds against 27.3, 25.3 and 23.6, played in turn on a busy machine.
+**So that gained nothing that we could measure.** Link-time and profile-guided optimisation were not tried.

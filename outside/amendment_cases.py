@@ -184,6 +184,33 @@ def paused_and_ended(swarm: Swarm) -> None:
 
 
 @case
+def followed_export(swarm: Swarm) -> None:
+    """`export --follow` runs through a storm, and must end with the run's last checkpoint."""
+    eight(swarm)
+    with swarm.following():
+        rage(swarm, STORM | {"mend": 12})
+        swarm.amend("--end")
+        look_at_halt(swarm, "ended")
+    last = {it["kind"]: it["state"] for it in swarm.record.read() if it["kind"] in ("halt", "export")}
+    if last["export"] != last.get("halt"):
+        raise Stuck("`export --follow` ended without the last checkpoint")
+
+
+@case
+def mixed_releases(swarm: Swarm) -> None:
+    """Every other peer has an earlier build, in a storm. Then all are killed, and start with this one."""
+    if not (release := Path("out/last-release").resolve()).exists():
+        raise Stuck("this case needs an earlier wheel: `pip install --no-deps --target out/last-release WHEEL`")
+    swarm.releases = dict.fromkeys([None, 0, 2, 4, 6], release)
+    eight(swarm)
+    with amending(swarm):
+        rage(swarm, STORM | {"mend": 12})
+    swarm.blackout(loses_one_epoch_at_most=True)
+    swarm.releases = {}
+    reunite(swarm)
+
+
+@case
 def rolling_upgrade(swarm: Swarm) -> None:
     """Seven of eight are upgraded in turn, amid faults and a blackout. The last must leave at `amend --upgrade`."""
     if not (release := Path("out/next-release").resolve()).exists():

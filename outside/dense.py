@@ -14,7 +14,7 @@ RANK = 2
 MUON_MATRICES = 4
 """The first few are stepped by Muon. The others by an Adam that is all but linear: `RATE` times the mean gradient."""
 RATE = 1e-4
-RECIPE = f"""codec = "factored"
+RECIPE = f"""
 schedule = {{ warmup_epochs = 0 }}
 group = [{{ names = {[f"ledger_{it:03}" for it in range(MUON_MATRICES, MATRICES)]}, rule = "adam" }}]
 [optimizer]

@@ -12,8 +12,6 @@ from .record import Event
 
 VARIANCES = [0.13, 0.57, 0.86, 1.52, 2.72, 4.85, 7, 8.6, 12]
 """What each format adds, by docs/organiser.md."""
-SENT_AT_ONCE = 1 / (1 + 2.72)
-"""The share of a step that its code, `1of16`, sends in its own epoch. The rest is carried."""
 ERRORS = 7
 """So many standard errors are allowed, and `BIAS` more."""
 BIAS = 0.05
@@ -72,6 +70,12 @@ def share_without_factors(seal: Event) -> float:
     return float(1 / np.sqrt(1 + 7 * np.average(samples / weights - 1, weights=weights**2 / samples)))
 
 
+def sent_at_once(history: History, seal: Event) -> float:
+    """The share of a step that its code sends in its own epoch: `1of32` under `lean`, and otherwise `1of16`."""
+    is_amended = any(it["onset"] is not None and it["onset"] <= seal["epoch"] for it in history.of("amend"))
+    return 1 / (1 + (4.85 if history.of("run")[0].get("codec") == "lean" and not is_amended else 2.72))
+
+
 def _samples(contribution: Event) -> int:
     return sum(stop - start for start, stop, _ in contribution["spans"])
 
@@ -87,7 +91,7 @@ def dense_steps_have_each_contribution_by_its_weight(history: History) -> Iterat
         if history.matrix is None or history.change(seal) is None:
             continue
         step = history.matrix(history.seals[seal["parent"]]["state"]) - history.matrix(seal["state"])
-        by_muon, linear = np.split(step.reshape(dense.SHAPE) / SENT_AT_ONCE, [dense.MUON_MATRICES])
+        by_muon, linear = np.split(step.reshape(dense.SHAPE) / sent_at_once(history, seal), [dense.MUON_MATRICES])
         parts, seeds = counted_parts(history, seal)
         left_out = [it for it in history.of("batch") if it["tag"] == seal["epoch"] and it["seed"] not in seeds]
         share = 1 / len(history.counted(seal))

@@ -92,14 +92,14 @@ def torch_nan_batches(swarm: Swarm) -> None:
 
 
 def punched_storm(swarm: Swarm) -> None:
-    """The two dialable peers have thin uplinks, so the six others punch holes. Faults strike those in turn."""
-    swarm.workloads = {it: Workload(batch_s=0.3) for it in range(8)}
+    """The three dialable peers have thin uplinks, so the seven others punch holes. Faults strike those in turn."""
+    swarm.workloads = {it: Workload(batch_s=0.3) for it in range(10)}
     is_muon = swarm.optimizer == "muon"
-    peers = swarm.create(8, target=200, height=512 if is_muon else 96, staleness=swarm.seed % 2, named=2, every=3)
-    homes, chance = peers[2:], swarm.chance
+    peers = swarm.create(10, target=400, height=512 if is_muon else 64, staleness=swarm.seed % 2, named=3, every=3)
+    homes, chance = peers[3:], swarm.chance
     at_home(swarm, homes)
     for peer in peers:
-        swarm.network.limit(peer, 300 if peer in homes else 1 if is_muon else 12, 500)
+        swarm.network.limit(peer, 300 if peer in homes else 3 if is_muon else 12, 500)
     swarm.network.count_between(homes)
     begin(swarm, peers, saved=9)
     for peer in homes:
@@ -119,6 +119,16 @@ def punched_storm(swarm: Swarm) -> None:
     swarm.record.write("punched", bytes=(punched := swarm.network.bytes_between(homes)))
     if punched < 5_000_000:
         raise Stuck(f"only {punched} bytes went through holes, so the case has tested nothing")
+
+
+def udp_blocked(swarm: Swarm) -> None:
+    """UDP stops getting through, first between some pairs and then between all. Faults then strike the owners."""
+    begin(swarm, swarm.create(8, height=96, staleness=swarm.seed % 2, every=5))
+    pairs = list(itertools.permutations(swarm.peers, 2))
+    for deaf in (swarm.chance.sample(pairs, len(pairs) // 4), pairs):
+        swarm.block(deaf, only_udp=True)
+        swarm.calm()
+    strike_owners(swarm)
 
 
 def long_uploads(swarm: Swarm) -> None:
@@ -201,6 +211,7 @@ def dense_storm(swarm: Swarm) -> None:
 STEP_CASES: dict[str, Callable[[Swarm], None]] = {
     "owners-storm": owners_storm,
     "punched-storm": punched_storm,
+    "udp-blocked": udp_blocked,
     "long-uploads": long_uploads,
     "short-passes": short_passes,
     "power-cuts": power_cuts,

@@ -150,7 +150,7 @@ def main() -> None:
     parser.add_argument("--peers", type=int, default=4)
     parser.add_argument("--dialable", type=int, default=4, help="these few own every chunk, so fewer hold more each")
     parser.add_argument("--threads", type=int, default=2, help="PyTorch's, in each peer")
-    parser.add_argument("--kind", default="adamw", help="with muon, give --lr 0.02 --codec factored too")
+    parser.add_argument("--kind", default="adamw", help="with muon, give --lr 0.02 --codec lean too")
     parser.add_argument("--lr", type=float, default=0.0001)
     parser.add_argument("--codec", default="rot2-4")
     parser.add_argument("--target", type=int, default=24)

@@ -20,7 +20,9 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--out", type=Path, default=Path("out/versus"), help="a new folder, for logs and figures")
     add("--scenario", type=Path, default=Path(__file__).with_name("forty.toml"), help="who the peers are")
-    add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="which to run")
+    add("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS[:2], help="which to run")
+    add("--model-mb", type=float, default=50, help="the size of the parameters, as float32")
+    add("--least-up-mbit", type=float, default=0, help="leaves out peers with a slower uplink")
     add("--modes", nargs="+", choices=MODES, default=MODES, help="whether loops may compute while a round runs")
     add("--faults", nargs="+", choices=FAULTS, default=FAULTS[1:], help="what follows the stretch with no fault")
     add("--runs", type=int, default=3, help="of each case")
@@ -48,7 +50,9 @@ def main() -> int:
         run, mode, system, fault = case
         if interrupted.is_set():
             return False
-        trial, share = Trial(system, mode, fault, args.scenario, args.calm_s, args.aftermath_s, tuning), shares.get()
+        library, codec = system.split("-")
+        swarm = args.scenario, args.model_mb, args.least_up_mbit
+        trial, share = Trial(library, codec, mode, fault, *swarm, args.calm_s, args.aftermath_s, tuning), shares.get()
         try:
             lines = play(trial, args.out.resolve() / f"{trial.name}-{run + 1}", share, interrupted)
         finally:

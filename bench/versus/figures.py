@@ -35,18 +35,25 @@ def epochs(notes_by_peer: list[list[Note]], batches: list[int], began_s: float) 
         closed_s = times_s[len(firsts) // 2]
         exact = [note for note in firsts if note and note["epoch"] == number]
         # A loop that jumped here sees several epochs' batches at once.
-        tallies = [note["batches"] for note in exact if note["after"] == number - 1] or [[0] * len(batches)]
+        tallies = [samples_by_peer(note, batches) for note in exact if note["after"] == number - 1] or [[]]
         closed.append(
             Epoch(
                 number=number,
                 closed_s=closed_s,
                 took_s=closed_s - (closed[-1].closed_s if closed else began_s),
-                samples=median_low(sum(n * size for n, size in zip(tally, batches, strict=True)) for tally in tallies),
+                samples=median_low(map(sum, tallies)),
                 contributors=median_low(sum(n > 0 for n in tally) for tally in tallies),
                 hashes=len({note["digest"] for note in exact}),
             )
         )
     return closed
+
+
+def samples_by_peer(note: Note, batches: list[int]) -> list[int]:
+    """A seal gives samples, and the gauges give batches."""
+    return (
+        note["samples"] if "samples" in note else [n * size for n, size in zip(note["batches"], batches, strict=True)]
+    )
 
 
 def describe(stretch: list[Epoch]) -> str:

@@ -11,11 +11,12 @@ torch.jit.script = lambda function: function
 
 import hivemind  # noqa: E402
 from hivemind.optim.grad_averager import GradientAverager  # noqa: E402
+from hivemind.optim.power_sgd_averager import PowerSGDGradientAverager  # noqa: E402
 from hivemind.p2p import P2PContext  # noqa: E402
 from hivemind.proto.averaging_pb2 import AveragingData  # noqa: E402
 from hivemind.utils.asyncio import achain, as_aiter  # noqa: E402
 
-__all__ = ["GradientAverager", "PatientAverager", "hivemind"]
+__all__ = ["GradientAverager", "PatientAverager", "PatientPowerSGDAverager", "hivemind"]
 
 _tasks: set[asyncio.Task] = set()
 _set_event_loop = asyncio.set_event_loop
@@ -53,3 +54,7 @@ class PatientAverager(GradientAverager):
             await asyncio.sleep(0.02)
         async for reply in super().rpc_aggregate_part(achain(as_aiter(first), stream), context):
             yield reply
+
+
+class PatientPowerSGDAverager(PatientAverager, PowerSGDGradientAverager):
+    """The same, for both of PowerSGD's all-reduces."""

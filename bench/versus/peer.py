@@ -20,20 +20,17 @@ def main() -> None:
     torch.set_num_threads(1)
     model = Model(place.peers, place.padding_mb)
     torch.manual_seed(1 + place.index)
-    step, address = importlib.import_module(f"{__package__}.with_{place.system}").join(model, place)
-    note(ready=address)
+    member = importlib.import_module(f"{__package__}.with_{place.system}").join(model, place)
+    note(ready=member.address)
     sys.stdin.readline()
 
-    epoch, tally = model.epoch(), model.tally.detach().clone()
     for batch_number in range(sys.maxsize):
         due_s = time.monotonic() + place.batch / place.samples_per_s
-        if not torch.equal(tally, model.tally):
-            seen_s, batches = time.monotonic(), model.batches_since(tally)
-            note(at_s=seen_s, epoch=model.epoch(), after=epoch, batches=batches, digest=model.digest())
-            epoch, tally = model.epoch(), model.tally.detach().clone()
+        if news := member.news():
+            note(at_s=time.monotonic(), **news, digest=model.digest())
         model.backward(place.index, batch_number, place.batch)
         time.sleep(max(0.0, due_s - time.monotonic()))
-        step()
+        member.step()
 
 
 if __name__ == "__main__":

@@ -34,7 +34,8 @@ class Swarm:
         for folder in "logs", "peers":
             (out / folder).mkdir(parents=True)
         self._network = self._spawn([HOMES, trial.scenario, PORT], stdout=subprocess.PIPE)
-        self._homes = json.loads(self._network.stdout.readline())
+        homes = json.loads(self._network.stdout.readline())
+        self._homes = [home for home in homes if home["peer"]["link"]["up_mbit"] >= trial.least_up_mbit]
         self.enrolled = [home["peer"] for home in self._homes]
         self.batches = [max(1, round(BATCH_S * peer["samples_per_s"])) for peer in self.enrolled]
 
@@ -51,6 +52,7 @@ class Swarm:
         home, peer = self._homes[index], self.enrolled[index]
         place = Place(
             system=self.trial.system,
+            codec=self.trial.codec,
             overlap=self.trial.mode == "overlap",
             tuning=self.trial.tuning,
             peers=len(self.enrolled),
@@ -59,8 +61,10 @@ class Swarm:
             public_ip=home["public_ip"],
             folder=str(self.out),
             founder=founder,
-            **{key: self.run[key] for key in ("target_samples", "padding_mb")},
-            **{key: peer[key] for key in ("index", "name", "samples_per_s", "reachable")},
+            target_samples=self.run["target_samples"],
+            padding_mb=self.trial.padding_mb,
+            index=index,
+            **{key: peer[key] for key in ("name", "samples_per_s", "reachable")},
         )
         words = [*home["enter"], sys.executable, "-m", f"{__package__}.peer", json.dumps(asdict(place))]
         with self._log(index, "jsonl").open("w") as notes, self._log(index, "log").open("w") as log:

@@ -103,7 +103,7 @@ class Watch:
 
     def strike(self) -> float:
         swarm = self.swarm
-        enough_bytes = swarm.received_bytes(VICTIM) + MID_ROUND_GRADIENTS * swarm.run["padding_mb"] * 1e6
+        enough_bytes = swarm.received_bytes(VICTIM) + MID_ROUND_GRADIENTS * self.trial.padding_mb * 1e6
         if not self.wait(lambda: swarm.received_bytes(VICTIM) >= enough_bytes, EPOCH_PATIENCE_S, every_s=0.02):
             raise TrialError("the victim was never in mid-round")
         swarm.send(VICTIM, SIGNALS[self.trial.fault])

@@ -1,14 +1,18 @@
-"""Joins a hivemind run, with the best settings that we found. docs/hivemind.md has the others that were tried."""
+"""Joins a hivemind run, with the best settings that we found. journal/against-hivemind.md has the others."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 import torch
 
-from .mended_hivemind import GradientAverager, PatientAverager, hivemind
-from .model import LEARNING_RATE, Model
-from .work import PORT, Place
+from .mended_hivemind import GradientAverager, PatientAverager, PatientPowerSGDAverager, hivemind
+from .model import LEARNING_RATE, Gauges, Model
+from .work import PORT, Member, Place
+
+compression = hivemind.compression
+EXACT = compression.NoCompression()
+EIGHT_BITS = compression.SizeAdaptiveCompression(2**16 + 1, EXACT, compression.Uniform8BitQuantization())
+"""Small tensors stay exact, and so the gauges do."""
 
 
 @dataclass(frozen=True)
@@ -33,10 +37,11 @@ class Tuning:
     """The longest that a peer goes without looking up the swarm's progress."""
     mended: bool = True
     """Whether a reducer waits for a round that a sender has begun before it."""
+    rank: int = 12
+    """PowerSGD's. This sends 0.75 bits a parameter, about as much as swarmstep's `lean`."""
 
 
-def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
-    """Gives what the loop calls after each batch, and this peer's address."""
+def join(model: Model, place: Place) -> Member:
     tuning, address = Tuning(**place.tuning), f"/ip4/{place.public_ip}/tcp/{PORT}"
     serves = place.reachable and place.up_mbit >= tuning.server_up_mbit
     dht = hivemind.DHT(
@@ -63,6 +68,9 @@ def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
         "request_timeout": tuning.request_timeout_s,
         "part_size_bytes": tuning.part_bytes,
     }
+    averager = PatientAverager if tuning.mended else GradientAverager
+    if place.codec == "powersgd":
+        averager = partial(PatientPowerSGDAverager, averager_rank=tuning.rank)
     optimizer = hivemind.Optimizer(
         dht=dht,
         run_id="versus",
@@ -82,8 +90,9 @@ def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
         averaging_timeout=tuning.round_timeout_s,
         # Whatever its documents say, `averager_opts` reaches only the averager of parameters.
         averager_opts=averaging,
-        grad_averager_factory=partial(PatientAverager if tuning.mended else GradientAverager, **averaging),
+        grad_averager_factory=partial(averager, **averaging),
+        grad_compression=EIGHT_BITS if place.codec == "8bit" else EXACT,
         tracker_opts={"max_refresh_period": tuning.refresh_s},
         verbose=True,
     )
-    return optimizer.step, f"{address}/p2p/{dht.peer_id}"
+    return Member(f"{address}/p2p/{dht.peer_id}", optimizer.step, Gauges(model).news)

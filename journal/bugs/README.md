@@ -77,6 +77,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 47](wrong-47-batches-that-peer-step-mishandled.md) | `Peer.step` took a number for drawn rows, and dropped repeated batches in silence | fixed |
 | [WRONG 48](wrong-48-three-silent-mistakes-of-a-loop.md) | a replaced sampler drew rows, extra state was not loaded, and an interrupt left a batch without its gradient | fixed |
 | [WRONG 49](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | voters who had missed a warrant confirm a first answer that lacks the saved checkpoint | fixed |
+| [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) | some kinds of loop or model train differently from one process | **open** |
 
 ## Security holes
 
@@ -178,8 +179,10 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 50](late-50-guests-wait-out-the-backoff.md) | after many restarts of one epoch, a round without a quorum kept its guests waiting | fixed |
 | [LATE 52](late-52-round-with-an-owner-that-refuses.md) | a round can stall for minutes on an owner that refuses every part | **open** |
 | [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | fixed |
-| [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **open** |
+| [LATE 54](late-54-three-untraced-waits.md) | waits last some seconds beyond their cause | **open** |
 | [LATE 55](late-55-second-confirmation-waits.md) | without a quorum, the first answer after a skip came three seconds late | fixed |
+| [LATE 56](late-56-a-crowd-is-late.md) | a crowd of newcomers takes longer than a minute | **open** |
+| [LATE 57](late-57-frozen-receivers.md) | frozen receivers make a sound uplink seem choked | **open** |
 
 ## The checks themselves
 

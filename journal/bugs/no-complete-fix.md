@@ -39,7 +39,7 @@ Test: `peers_find_each_other_after_all_their_addresses_have_changed_at_once`.
 ## LIMIT 6: a pause that no clock shows
 
 A peer whose clocks all stood still is in the very state that it was in before, and must answer as it did then. A short pause looks like a late timer. Asking a quorum before each answer
-would not end it either, since the pause can come between the quorum's word and the answer.
+would bring in all that was saved before the call, at a price that [we do not pay](wrong-09-stale-after-a-pause.md#what-is-left). Even that answer can be old when it is given, since the pause can come after the quorum's word.
 
 Test: that of [WRONG 9](wrong-09-stale-after-a-pause.md).
 

@@ -16,11 +16,11 @@ A peer knows that it slept only by a gap of over `FROZEN` (`context.rs`) on the 
 ## Fix
 
 If the wall clock gains over half a second on the boot clock between two ticks, the node counts that as a waking (`Peer::suspect_pause`). A user who asks before the
-next tick is answered by both clocks too (`clock::Moment`). The wall clock can only make a peer claim less. `FROZEN` is as it was: a busy machine's ticks are often a second late.
+next tick is answered by both clocks too (`clock::Moment`). The wall clock can only make a peer claim less. That path had a threshold of its own, 2 s, and now shares `FROZEN`. `FROZEN` is as it was: a busy machine's ticks are often a second late.
 
 ## Tests
 
-`a_pause_that_only_the_wall_clock_shows_ends_the_backing`, in `crates/node/src/driver/tests.rs`. From outside: `python -m outside.reproduce wrong-09`, of which `blinks` shows what is left.
+`a_pause_that_only_the_wall_clock_shows_ends_the_backing`, in `crates/node/src/driver/tests.rs`. From outside: `python -m outside.reproduce wrong-09`.
 The test of the limit is `after_a_short_pause_a_backed_epoch_need_not_be_the_newest…`, in `crates/protocol/tests/hostile/known_issues.rs`.
 
 ## Cost
@@ -34,10 +34,12 @@ So a clock that is set forward more often than that may keep an idle peer from b
 
 ## What is left
 
-[No fix can be complete](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows). A backed epoch is in the history, but need not be the newest. After a pause under 1.5 s it may be an epoch or so behind. If a virtual machine's
+[No answer from memory can do better](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows). A backed epoch has all that was saved over 24 s ago, or before its peer last started or woke from a pause of over 1.5 s.
+It may lack a later save. Promise 7, the limits and the outside check `backed_answers_after_a_long_pause_stay_fresh` all say that.
+`backed_answers_after_a_pause_are_fresh` allows no limit, and still fails, even after a pause of 20 ms. Its reviewer refused to have it replaced, since the answers are as they were. If a virtual machine's
 wall clock stood still too, it may be any number behind, until that clock is set or for up to 24 s.
 
-Two narrower rules were thought through, and neither was built. A lower limit than 1.5 s would end the backing at each late tick of a busy machine, and a message that is held up on its way gives the same
+So this is a choice, and not an impossibility. Two narrower rules were thought through, and neither was built. A lower limit than 1.5 s would end the backing at each late tick of a busy machine, and a message that is held up on its way gives the same
 stale answer with no pause at all. To tie each answer to a quorum's word that was given after the call, every peer would have to ask the voters itself, or wait for a roster that was made since,
 which can take an epoch. With 800 peers that read `backed` at each step, the first is the hot spot that the design avoids, and the second stops the loop.
 

@@ -34,6 +34,8 @@ class AveragedBuffers:
         for buffer in self._buffers:
             if isinstance(buffer.slot.owner, _NormBase):
                 self._norms.setdefault(buffer.slot.owner, {})[buffer.slot.key] = buffer
+        self._numbers: dict[int, dict[str, int]] = {}
+        """By their module's id, the plain integers as they were before the batch. One may point into a queue."""
 
     def load(self, plane: _core.Plane) -> None:
         for buffer in self._buffers:
@@ -42,6 +44,7 @@ class AveragedBuffers:
     def restore(self) -> None:
         for buffer in self._buffers:
             buffer.restore()
+        self._numbers = {id(it.slot.owner): _numbers_of(it.slot.owner) for it in self._possible_queues()}
 
     def check(self) -> None:
         for buffer in self._buffers:
@@ -52,17 +55,28 @@ class AveragedBuffers:
                     "it with persistent=False, or have the organiser list it under `unshared_buffers`"
                 )
 
-    def release_queues(self) -> list[str]:
+    def refuse_memory_banks(self, rows: int, samples: int) -> None:
+        for it in self._possible_queues():
+            if queues.is_memory_bank(it.change(), rows, samples):
+                raise ModelMismatchError(
+                    f"the buffer {it.place.name} has a place for each row, and averaging would dilute what a batch "
+                    "writes there: have the organiser list it under `unshared_buffers`, so that each peer keeps its own"
+                )
+
+    def _possible_queues(self) -> list["_Buffer"]:
+        return [it for it in self._buffers if it.slot.kind != "parameter" and not isinstance(it.slot.owner, _NormBase)]
+
+    def release_queues(self, samples: int) -> list[str]:
         """Leaves each queue of samples that this batch has written to as it is, from now on. Gives their names."""
         modules: dict[int, dict[str, _Buffer]] = {}
-        for it in self._buffers:
-            if it.slot.kind != "parameter" and not isinstance(it.slot.owner, _NormBase):
-                modules.setdefault(id(it.slot.owner), {})[it.slot.key] = it
-        names = [
-            buffers[key].place.name
-            for buffers in modules.values()
-            for key in queues.find({key: it.change() for key, it in buffers.items()})
-        ]
+        for it in self._possible_queues():
+            modules.setdefault(id(it.slot.owner), {})[it.slot.key] = it
+        names = []
+        for module, buffers in modules.items():
+            before, after = self._numbers.get(module, {}), _numbers_of(next(iter(buffers.values())).slot.owner)
+            numbers = {key: (before[key], it) for key, it in after.items() if key in before}
+            found = queues.find({key: it.change() for key, it in buffers.items()}, numbers, samples)
+            names += [buffers[key].place.name for key in found]
         self._buffers = [it for it in self._buffers if it.place.name not in names]
         return names
 
@@ -93,6 +107,10 @@ class AveragedBuffers:
         flat = torch.cat([it.encode().to(device, torch.float32).reshape(-1) for it in changed]).cpu().numpy()
         pieces = np.split(flat, np.cumsum([it.place.size for it in changed[:-1]], dtype=np.int64))
         return {it.place.offset: it.decode(piece) for it, piece in zip(changed, pieces, strict=True)}
+
+
+def _numbers_of(module: object) -> dict[str, int]:
+    return {key: it for key, it in vars(module).items() if type(it) is int}
 
 
 def _growth(pairs: list[tuple[NDArray[np.float64], NDArray[np.float64]]]) -> float:

@@ -4,7 +4,7 @@ import functools
 import inspect
 import math
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -65,6 +65,14 @@ def are_classes(labels: object) -> bool:
     return isinstance(labels, torch.Tensor) and labels.dtype in (torch.int64, torch.int32, torch.int16)
 
 
+def are_for_each_token(labels: object, inputs: Iterable[object]) -> bool:
+    """Whether they have a place for each of the token ids, or for each value of a mask, among a model's inputs."""
+    if not isinstance(labels, torch.Tensor) or labels.ndim < 2 or labels.shape[1] == 1:
+        return False
+    tensors = (it for it in inputs if isinstance(it, torch.Tensor) and it is not labels)
+    return any(it.shape == labels.shape[:2] and (are_classes(it) or it.dtype == torch.bool) for it in tensors)
+
+
 def labels_whole_rows(module: nn.Module) -> bool:
     """Whether the model's class says that its float labels are of rows, however many each row has."""
     return bool(re.search("For(Sequence|Image|Audio|Video)Classification", _class_names(module)))
@@ -100,11 +108,22 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor, has_given_divisor: 
     for node in _nodes_near(loss):
         target = _saved(node, "target") if node.name().startswith("NllLoss") else None
         if target is not None and fewest <= target.numel() <= most:
-            is_mean = node._saved_reduction == _MEAN
-            if is_mean and node._saved_weight is not None:
-                return torch.Tensor.detach(node._saved_total_weight)
-            return _count_of(node, target)
+            return count_of_cross_entropy(node)
     return None
+
+
+def sole_cross_entropy(loss: torch.Tensor) -> Any:
+    """Autograd's node, if exactly one of the terms that the loss scales and adds is a mean cross-entropy."""
+    terms = _nodes_near(loss, through=("AddBackward", "SubBackward", "MulBackward", "DivBackward", "ToCopy"))
+    means = {it for it in terms if it.name().startswith("NllLoss") and it._saved_reduction == _MEAN}
+    return means.pop() if len(means) == 1 else None
+
+
+def count_of_cross_entropy(node: Any) -> torch.Tensor | None:
+    if (target := _saved(node, "target")) is None:
+        return None
+    is_weighted = node._saved_reduction == _MEAN and node._saved_weight is not None
+    return torch.Tensor.detach(node._saved_total_weight) if is_weighted else _count_of(node, target)
 
 
 def counts_of_means(loss: torch.Tensor) -> list[torch.Tensor]:
@@ -131,6 +150,9 @@ def terms_of_mean(loss: torch.Tensor, has_given_divisor: bool) -> torch.Tensor |
         is_reduced = name in ("MeanBackward0", "SumBackward0") and "Stack" not in inputs[0].name()
         sizes = node._saved_self_sym_sizes if is_reduced else ()
         if sizes and name == "MeanBackward0":
+            # The rows may have been averaged first.
+            if inputs[0].name() == "MeanBackward1" and 0 in (inputs[0]._saved_dim or [0]):
+                sizes = inputs[0]._saved_self_sym_sizes
             return torch.tensor(math.prod(sizes), device="cpu")
         if reduction == _MEAN and not name.startswith("NllLoss"):
             return None if (target := _saved(node, "target")) is None else torch.tensor(target.numel(), device="cpu")
@@ -154,11 +176,12 @@ def _saved(node: Any, name: str) -> torch.Tensor | None:
     return getattr(node, f"_saved_{name}") if is_plain else None
 
 
-def _nodes_near(loss: torch.Tensor) -> Iterator[Any]:
+def _nodes_near(loss: torch.Tensor, through: tuple[str, ...] = ("",)) -> Iterator[Any]:
+    """It goes on only `through` nodes whose names begin so."""
     nodes = [] if loss.grad_fn is None else [loss.grad_fn]
     for index, node in enumerate(nodes):
         if index == _MOST_NODES:
             return
         yield node
-        if not node.name().startswith("NllLoss"):
+        if node.name().startswith(through) and not node.name().startswith("NllLoss"):
             nodes.extend(after for after, _ in node.next_functions if after is not None)

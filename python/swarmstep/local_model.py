@@ -124,7 +124,9 @@ class LocalModel:
 
         The batch has so many `samples`, and answers `turn`.
         """
-        if queued := self._averaged.release_queues():
+        if self._run.rows is not None:
+            self._averaged.refuse_memory_banks(self._run.rows, samples)
+        if queued := self._averaged.release_queues(samples):
             warnings.warn(
                 f"{', '.join(queued)} hold a queue of samples, and are not averaged: each peer queues only its own, "
                 "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",

@@ -230,7 +230,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         `loss` is that mean, for the run's loss curve.
 
         If the loss is a mean over something else than rows, such as tokens, `weight` is how many of those there are.
-        They are counted here if the model is called with `labels`, as in `transformers`.
+        They are counted here if the model is called with `labels`, or the loss is a cross-entropy.
         """
         if closure is not None:
             if not callable(closure):
@@ -249,7 +249,13 @@ class Optimizer(Member, torch.optim.Optimizer):
         used = self._used(batches, samples)
         overflowed, loss_scale = (number(it, card) for it in self._scaling())
         scale: Number = 1.0 if loss_scale is None else 1.0 / loss_scale
-        if weighing := self._tokens.weigh(batches, count_samples(used)):
+        has_others_rows = samples is not None and self._ranks.may_stand_for_others()
+        if weighing := self._tokens.weigh(batches, count_samples(used), has_others_rows):
+            if weighing.is_unknown and batch_weight is None:
+                raise DataSetError(
+                    "the labels are floats for each token, and the loss does not show how many it is the mean of: "
+                    "call step(weight=tokens), or step(weight=rows) if each row weighs the same"
+                )
             scale *= weighing.scale
             mean_loss = mean_loss if mean_loss is None or weighing.loss is None else weighing.loss
             if batch_weight is None:

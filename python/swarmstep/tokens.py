@@ -19,7 +19,10 @@ import torch
 from torch import Tensor, nn
 from torch._dynamo.eval_frame import skip_code
 
-from . import labels
+from . import labels, own_loss
+
+_UNCOUNTED = -1
+"""In place of the rows of a pass that has labels for each token, of which its loss may have left any number out."""
 
 
 @dataclass(eq=False)
@@ -60,6 +63,8 @@ class Weighing(NamedTuple):
     """The mean loss over them, if the loop's own is a mean of means."""
     is_spoiled: bool = False
     """Whether the gradient is neither that mean nor what the loop meant."""
+    is_unknown: bool = False
+    """Whether only the loop can say how many tokens there are."""
 
 
 class Tokens:
@@ -81,11 +86,13 @@ class Tokens:
             for name, module in model.named_modules()
             if not isinstance(module, torch.jit.ScriptModule) and labels.takes_labels(module, is_root=not name)
         ]
+        self._watch = own_loss.Watch(model.parameters(), self._note_own)
         # Code that was compiled before would go on without the hooks.
         if self._hooks and torch._dynamo.utils.counters["stats"]["unique_graphs"]:
             torch.compiler.reset()
 
     def close(self) -> None:
+        self._watch.close()
         for hook in self._hooks:
             hook.remove()
 
@@ -95,6 +102,13 @@ class Tokens:
         # Those of `torch.autograd.grad`. They are only a look at the gradient, unless the loop has no others.
         self._looks: list[_Pass] = []
         self._per_token: Tensor | None = None
+        # The counts of the cross-entropies that `backward` was called on. They serve if no hook has seen a pass.
+        self._own: list[Tensor] = []
+
+    def _note_own(self, count: Tensor) -> None:
+        if self._own and self._were_discarded():
+            self._own.clear()
+        self._own.append(count)
 
     def note(self, one: _Pass, coefficient: Tensor | None) -> Tensor | None:
         """A backward pass has reached `one`'s loss. Gives the coefficient to go on with, if that is another."""
@@ -108,7 +122,7 @@ class Tokens:
         if any(other is one or _is_inside(one.module, other.module) for other in noted):
             return None
         noted.append(one)
-        if is_look or coefficient is None or one.loss is None:
+        if is_look or coefficient is None or one.loss is None or one.rows == _UNCOUNTED:
             return None
         one.coefficient = coefficient.detach().reshape(())
         per_token = torch.where(one.divisor > 0, one.coefficient.float() / one.divisor, 0.0)
@@ -121,10 +135,12 @@ class Tokens:
             return None
         return torch.where(one.divisor > 0, self._per_token * one.divisor, coefficient).to(coefficient.dtype)
 
-    def weigh(self, batches: int, samples: int) -> Weighing | None:
+    def weigh(self, batches: int, samples: int, has_others_rows: bool) -> Weighing | None:
         """`None` if no pass with labels went into the gradient. Waits for the device if several did."""
         if not (passes := self._passes or self._looks):
-            return None
+            return Weighing(functools.reduce(torch.add, self._own)) if self._own and not has_others_rows else None
+        if any(one.rows == _UNCOUNTED for one in passes):
+            return Weighing(math.nan, is_unknown=True)
         if not self._has_warned and any(len({it.item() for it in one.counts}) > 1 for one in passes):
             self._has_warned = True
             warnings.warn(
@@ -230,9 +246,12 @@ class _Hook:
             rows = len(given) if given.ndim else 1
         elif isinstance(given, Tensor) and loss is not None and not self._labels_whole_rows:
             # No convention says which float labels are padding, so only the graph can tell.
-            if (tokens := labels.terms_of_mean(loss, items is not None)) is None:
+            if (tokens := labels.terms_of_mean(loss, items is not None)) is not None:
+                rows = len(given) if given.ndim else 1
+            elif labels.are_for_each_token(given, [*arguments, *keywords.values()]):
+                tokens, rows = torch.ones((), device="cpu"), _UNCOUNTED
+            else:
                 return
-            rows = len(given) if given.ndim else 1
         elif given is None and items is not None:
             # `Trainer` keeps the labels for itself if it smooths them, or has a loss function of its own.
             loss, tokens, rows = None, torch.as_tensor(items).sum(), 0
@@ -249,10 +268,16 @@ class _Hook:
     def _trace(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
         """Inside a compiled function there are no hooks on tensors, so an operator does their work."""
         (given, skipped), loss = self._labels(arguments, keywords, output), _loss_of(output)
-        if loss is not None and labels.are_classes(given):
-            tokens = labels.count(given, skipped)
-            divisor = _divisor(tokens, keywords.get("num_items_in_batch"), loss)
-            loss.copy_(_watched(loss.clone(), tokens, divisor, self._key, given.shape[0] if given.ndim else 1))
+        if loss is None:
+            return
+        if labels.are_classes(given):
+            tokens, rows = labels.count(given, skipped), given.shape[0] if given.ndim else 1
+        elif not self._labels_whole_rows and labels.are_for_each_token(given, [*arguments, *keywords.values()]):
+            tokens, rows = loss.new_ones(()), _UNCOUNTED
+        else:
+            return
+        divisor = _divisor(tokens, keywords.get("num_items_in_batch"), loss)
+        loss.copy_(_watched(loss.clone(), tokens, divisor, self._key, rows))
 
 
 # Around a compiled `forward` the hook then runs as plain Python. It is traced only as part of a larger function.

@@ -396,3 +396,45 @@ def test_a_codebook_of_which_a_batch_changes_one_row_is_no_queue(office):
         model(torch.tensor([value])).backward()
         optimizer.step(samples=8)
     assert (optimizer.epoch, model.codes[0].tolist()) == (1, [2, 2])
+
+
+def at_a_plain_pointer(model, rows):
+    model.keys[model.place : model.place + len(rows)] = rows
+    model.place = (model.place + len(rows)) % len(model.keys)
+
+
+def at_the_front(model, rows):
+    model.keys = torch.cat([rows, model.keys[: -len(rows)]])
+
+
+def at_the_back(model, rows):
+    model.keys = torch.cat([model.keys[len(rows) :], rows])
+
+
+@pytest.mark.parametrize("first", [torch.zeros, torch.randn])
+@pytest.mark.parametrize("enqueue", [at_a_plain_pointer, at_the_front, at_the_back])
+def test_a_queue_with_no_buffer_for_a_pointer_fills_as_in_one_process_too(office, enqueue, first):
+    model = nn.Linear(3, 1)
+    model.register_buffer("keys", first(12, 3))
+    model.place = 0
+    office.init(model, SLOW_SGD)
+    alone, optimizer = copy.deepcopy(model), office.first(model)
+    with pytest.warns(UserWarning, match="keys.*queue"):
+        for rows in torch.rand(7, 4, 3):
+            enqueue(alone, rows)
+            enqueue(model, rows)
+            model(rows).mean().backward()
+            optimizer.step(samples=4)
+    assert optimizer.epoch == 1 and torch.equal(model.keys, alone.keys)
+
+
+def test_a_memory_bank_is_refused_at_the_first_step(office):
+    model = nn.Linear(9, 1)
+    model.register_buffer("bank", torch.zeros(len(ROWS), 9))
+    office.init(model, rows=len(ROWS))
+    optimizer = office.first(model)
+    rows = next(iter(optimizer.sampler(ROWS, BATCH)))
+    model.bank[rows] = ROWS[rows]
+    model(ROWS[rows]).mean().backward()
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"bank has a place for each row.*`unshared_buffers`"):
+        optimizer.step()

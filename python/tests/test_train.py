@@ -266,6 +266,14 @@ def test_the_batch_size_follows_the_memory_and_a_machine_that_will_not_do_is_tol
         machine.room_for_batches(torch.device("cpu"), 10**13, 0)
 
 
+def test_a_slow_first_pass_does_not_make_the_batches_small(monkeypatch):
+    model, warmed = models.build(models.configure(CONFIG)), set()
+    model.register_forward_hook(lambda *_: warmed.add("forward"))
+    model.lm_head.weight.register_hook(lambda _: warmed.add("backward"))
+    monkeypatch.setattr(machine, "time", mock.Mock(monotonic=lambda: 5.0 * len(warmed)))
+    assert machine.find_batch_size(model, 16, 1 << 30, 64) == 8
+
+
 def test_chosen_hours_may_cross_midnight():
     def included(text):
         return [hour for hour in range(24) if pauses.hours(text).include(datetime(2030, 1, 1, hour))]

@@ -57,7 +57,7 @@ enum Problem {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let options = &self.options;
-        let (mut visit, quorum) = options.visit(None, Visit::quorum)?;
+        let (mut visit, quorum) = options.visit(None, Visit::quorum_at_once)?;
         let charter = visit.charter().charter().clone();
         let footing = match quorum? {
             Quorum::Unknown => return Err(orders::Problem::NoAnswer.into()),

@@ -2,21 +2,40 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
+use serde::ser::{Error, SerializeSeq};
+use serde::{Serialize, Serializer};
 use serde_json::{Value, json};
-use swarmstep_node::audit::{Audit, AuditError, Entry, Gap, Standing};
-use swarmstep_protocol::{Amendment, Contribution, Onset, PeerKey, Samples, Update};
+use swarmstep_node::audit::{Audit, AuditError, Gap, Standing, samples_in};
+use swarmstep_protocol::{Amendment, Contribution, Onset, PeerKey, Samples, Seal, Update};
 
 use crate::Failure;
 
+/// The folder to audit.
+#[derive(Args)]
+#[group(required = true, multiple = false)]
+pub struct Folder {
+    /// A peer's folder, best the first peer's, which keeps all its seals. It is only read, so the peer may be running
+    folder: Option<PathBuf>,
+    /// The same, as the other commands take it
+    #[arg(long, value_name = "FOLDER")]
+    dir: Option<PathBuf>,
+}
+
+impl Folder {
+    pub fn audit(self) -> Result<Audit, AuditError> {
+        Audit::of(&self.folder.or(self.dir).expect("clap demands one"))
+    }
+}
+
 #[derive(Args)]
 pub struct Command {
-    /// A peer's folder. It is only read, so the peer may be running
-    folder: PathBuf,
+    #[command(flatten)]
+    folder: Folder,
     /// Print JSON, with whole keys and hashes
     #[arg(long)]
     json: bool,
@@ -24,17 +43,19 @@ pub struct Command {
 
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let audit = match Audit::of(&self.folder) {
+        let audit = match self.folder.audit() {
             Ok(audit) => audit,
-            Err(error @ (AuditError::NoCharter(_) | AuditError::Folder(_))) => return Err(error.into()),
+            Err(error @ (AuditError::NoCharter(_) | AuditError::Misnamed(_) | AuditError::Folder(_))) => {
+                return Err(error.into());
+            }
             Err(finding) => {
                 eprintln!("swarmstep: {finding}");
                 return Ok(ExitCode::FAILURE);
             }
         };
-        let out = &mut io::stdout().lock();
-        let printed = if self.json { writeln!(out, "{:#}", to_json(&audit)) } else { print(out, &audit) };
-        match printed {
+        let out = &mut BufWriter::new(io::stdout().lock());
+        let printed = if self.json { print_json(out, &audit) } else { print(out, &audit) };
+        match printed.and_then(|()| out.flush()) {
             // A reader such as `head` has had enough.
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
             _ => Ok(ExitCode::SUCCESS),
@@ -51,52 +72,72 @@ fn describe(contribution: &Contribution) -> Value {
     })
 }
 
-fn to_json(audit: &Audit) -> Value {
-    let by_peer = |samples: BTreeMap<PeerKey, Samples>| -> Value {
-        samples.into_iter().map(|(peer, samples)| (peer.to_string(), samples.0)).collect()
+fn by_peer(samples: &BTreeMap<PeerKey, Samples>) -> Value {
+    samples.iter().map(|(peer, samples)| (peer.to_string(), samples.0)).collect()
+}
+
+fn describe_seal(audit: &Audit, seal: &Seal, standing: Standing) -> Value {
+    let standing = match standing {
+        Standing::Kept => "kept",
+        Standing::Abandoned => "abandoned",
+        Standing::Unknown => "unknown",
     };
-    let entry = |entry: &Entry| {
-        let standing = match entry.standing {
-            Standing::Kept => "kept",
-            Standing::Abandoned => "abandoned",
-            Standing::Unknown => "unknown",
-        };
-        let mut described = json!({
-            "epoch": entry.seal.epoch.0,
-            "seal": entry.seal.hash().to_string(),
-            "parent": entry.seal.parent.to_string(),
-            "skip": entry.seal.update.is_none(),
-            "standing": standing,
-            "samples": by_peer(entry.samples()),
-        });
-        if entry.seal.charter(&audit.charter).upload_formats().next().is_some() {
-            described["contributions"] =
-                entry.seal.update.iter().flat_map(Update::contributions).map(describe).collect();
-        }
-        described
-    };
+    let mut described = json!({
+        "epoch": seal.epoch.0,
+        "seal": seal.hash().to_string(),
+        "parent": seal.parent.to_string(),
+        "skip": seal.update.is_none(),
+        "standing": standing,
+        "samples": by_peer(&samples_in(seal)),
+    });
+    if seal.charter(&audit.charter).upload_formats().next().is_some() {
+        described["contributions"] = seal.update.iter().flat_map(Update::contributions).map(describe).collect();
+    }
+    described
+}
+
+/// The JSON, whose seals are read and written one at a time.
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    summary: Value,
+    #[serde(serialize_with = "each_seal")]
+    seals: &'a Audit,
+}
+
+fn each_seal<S: Serializer>(audit: &Audit, serializer: S) -> Result<S::Ok, S::Error> {
+    let mut seals = serializer.serialize_seq(Some(audit.entries.len()))?;
+    for entry in &audit.entries {
+        let seal = audit.seal(entry).map_err(S::Error::custom)?;
+        seals.serialize_element(&describe_seal(audit, &seal, entry.standing))?;
+    }
+    seals.end()
+}
+
+fn print_json(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
     let amendment = |(Amendment { from, change }, onset): (_, Option<Onset>)| {
         let since = onset.map(|onset| onset.epoch.0);
         json!({ "from": from.0, "change": change, "since": since })
     };
     let gap = |gap: &Gap| json!({ "after": gap.after.0, "before": gap.before.0, "closed": gap.closed });
-    json!({
+    let summary = json!({
         "name": audit.charter.name,
         "run": audit.charter.id().to_string(),
-        "seals": audit.entries.iter().map(entry).collect::<Value>(),
         "gaps": audit.gaps.iter().map(gap).collect::<Value>(),
-        "totals": by_peer(audit.totals()),
+        "totals": by_peer(&audit.totals),
         "names": audit.names.iter().map(|(peer, name)| (peer.to_string(), name.as_str())).collect::<Value>(),
         "amendments": amendments(audit).map(amendment).collect::<Value>(),
         "torn_bytes": audit.torn_bytes,
-    })
+    });
+    serde_json::to_writer_pretty(&mut *out, &Report { summary, seals: audit })?;
+    writeln!(out)
 }
 
 fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
     writeln!(out, "run {} ({:.8}): {} seals verified\n", audit.charter.name, audit.charter.id(), audit.entries.len())?;
     for entry in &audit.entries {
-        let Entry { seal, standing } = entry;
-        for gap in audit.gaps.iter().filter(|gap| gap.before == seal.epoch && *standing == Standing::Kept) {
+        let (seal, standing) = (audit.seal(entry).map_err(io::Error::other)?, entry.standing);
+        for gap in audit.gaps.iter().filter(|gap| gap.before == seal.epoch && standing == Standing::Kept) {
             let Gap { after, before, closed } = gap;
             writeln!(out, "gap: this peer has no seals for {closed} epochs closed between {after} and {before}")?;
         }
@@ -106,7 +147,7 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
             Standing::Unknown => " (may have been abandoned)",
         };
         write!(out, "epoch {} {:.8}{remark}: ", seal.epoch, seal.hash())?;
-        let (sum, shares) = ranked(entry.samples());
+        let (sum, shares) = ranked(&samples_in(&seal));
         let shares: Vec<_> = shares.iter().map(|(peer, samples)| format!("{peer:.8} {samples}")).collect();
         match seal.update {
             Some(_) => writeln!(out, "{sum} samples from {}", shares.join(", "))?,
@@ -117,7 +158,7 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
     if audit.torn_bytes > 0 {
         writeln!(out, "the log ends in {} bytes of an unfinished write, which are left out", audit.torn_bytes)?;
     }
-    let (sum, shares) = ranked(audit.totals());
+    let (sum, shares) = ranked(&audit.totals);
     let (seen, closed) = audit.epochs_seen_and_closed();
     writeln!(out, "\n{sum} samples in {seen} of the {closed} epochs closed on this peer's history")?;
     let name = |peer| audit.names.get(peer).map(|name| format!("  {name}")).unwrap_or_default();
@@ -126,12 +167,12 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
 
 /// The last seal has them all, whatever gaps there are before it.
 fn amendments(audit: &Audit) -> impl Iterator<Item = (Amendment, Option<Onset>)> {
-    audit.kept().last().into_iter().flat_map(|tip| tip.seal.course().entries())
+    audit.tip.iter().flat_map(|tip| tip.course().entries())
 }
 
 /// The sum, and the largest share first.
-fn ranked(samples: BTreeMap<PeerKey, Samples>) -> (u64, Vec<(PeerKey, u64)>) {
+fn ranked(samples: &BTreeMap<PeerKey, Samples>) -> (u64, Vec<(PeerKey, u64)>) {
     let mut shares: Vec<_> = samples.iter().map(|(peer, samples)| (*peer, samples.0)).collect();
     shares.sort_by_key(|(_, samples)| Reverse(*samples));
-    (samples.into_values().sum::<Samples>().0, shares)
+    (samples.values().copied().sum::<Samples>().0, shares)
 }

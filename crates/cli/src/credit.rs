@@ -10,14 +10,15 @@ use html_escape::encode_text;
 use indicatif::HumanCount;
 use swarmstep_node::audit::Audit;
 
+use crate::audit::Folder;
 use crate::{Failure, print, sheet};
 
 const HEADER: [&str; 4] = ["name", "samples", "share", "machines"];
 
 #[derive(Args)]
 pub struct Command {
-    /// A peer's folder, best the first peer's, which keeps all its seals. It is only read, so the peer may be running
-    folder: PathBuf,
+    #[command(flatten)]
+    folder: Folder,
     /// Write a file for a spreadsheet, instead of printing
     #[arg(long, value_name = "FILE")]
     csv: Option<PathBuf>,
@@ -36,7 +37,7 @@ struct Credit {
 
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let audit = Audit::of(&self.folder)?;
+        let audit = self.folder.audit()?;
         let (credits, (seen, closed)) = (credits(&audit), audit.epochs_seen_and_closed());
         let cells = |it: &Credit| [it.name.clone(), it.samples.to_string(), it.share.clone(), it.machines.to_string()];
         let rows = || [HEADER.map(String::from)].into_iter().chain(credits.iter().map(cells));
@@ -65,9 +66,9 @@ impl Command {
 /// The most samples first.
 fn credits(audit: &Audit) -> Vec<Credit> {
     let mut sums = BTreeMap::<String, (u64, u64)>::new();
-    for (peer, counted) in audit.totals() {
+    for (peer, counted) in &audit.totals {
         // No name has brackets.
-        let name = audit.names.get(&peer).map_or_else(|| format!("(peer {peer:.16})"), ToString::to_string);
+        let name = audit.names.get(peer).map_or_else(|| format!("(peer {peer:.16})"), ToString::to_string);
         let (samples, machines) = sums.entry(name).or_default();
         (*samples, *machines) = (*samples + counted.0, *machines + 1);
     }
@@ -84,7 +85,7 @@ fn page(audit: &Audit, summary: &str, credits: &[Credit]) -> String {
         let (name, samples) = (encode_text(name), HumanCount(*samples));
         format!("<tr><td>{place}<th scope=row><bdi>{name}</bdi><td>{samples}<td>{share}<td>{machines}\n")
     };
-    let last = audit.kept().last().map(|tip| format!("Up to epoch {}, seal {}.", tip.seal.epoch, tip.seal.hash()));
+    let last = audit.tip.as_ref().map(|tip| format!("Up to epoch {}, seal {}.", tip.epoch, tip.hash()));
     format!(
         include_str!("credit/page.html"),
         run = encode_text(&audit.charter.name),

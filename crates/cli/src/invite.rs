@@ -14,6 +14,7 @@ use swarmstep_node::trust::{Invitation, Name, Place};
 use swarmstep_node::{Member, Scouted, find_members};
 use tempfile::NamedTempFile;
 
+pub use self::list::pasted_name;
 use self::list::{Form, List};
 use crate::{Failure, print};
 
@@ -25,7 +26,7 @@ const SHOWN_NAMES: usize = 5;
 #[derive(Args)]
 pub struct Command {
     /// The volunteer, as all members will see them. Each needs a name of their own: inviting a name again renews its invitation
-    #[arg(required_unless_present = "from")]
+    #[arg(required_unless_present = "from", value_parser = pasted_name)]
     name: Option<Name>,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -109,7 +110,8 @@ impl Command {
     }
 
     fn invite_list(&self, office: &Office, file: &Path) -> Result<(), Failure> {
-        let (list, volunteers) = (List::read(file, &self.form)?, office.volunteers()?);
+        let (mut list, volunteers) = (List::read(file, &self.form)?, office.volunteers()?);
+        list.respell(&volunteers);
         let (revoked, others): (Vec<_>, Vec<_>) =
             list.names.iter().cloned().partition(|name| volunteers.get(name) == Some(&None));
         let (names, earlier): (Vec<_>, Vec<_>) =
@@ -185,7 +187,10 @@ fn with_members(
         Some(found) if *found != known => office.keep_members(found).unwrap_or_else(|error| eprintln!("{error}")),
         Some(_) => {}
         None => {
-            eprintln!("No peer answers, so this names only peers that were known before. Invite again once one does.");
+            eprintln!(
+                "No peer answers, so this names only peers that were known before. That will do if one of them is \
+                 started. Otherwise invite again once a peer answers, a list with --renew."
+            );
             if !office.knows_all_volunteers()? {
                 eprintln!(
                     "This folder is a copy, so the invitation MAY HAVE BEEN REVOKED since. Only a peer can tell."

@@ -142,7 +142,7 @@ pub enum Problem {
     NoVoters,
     #[error("that could give up saved work, so nothing was signed: if it cannot be helped, give --force")]
     Loss,
-    #[error("nothing was signed")]
+    #[error("nothing was signed, since the answer was not \"yes\"")]
     Declined,
     #[error("that is not the organiser's approval of this request, so nothing was ordered")]
     Forged,

@@ -12,6 +12,7 @@ use swarmstep_node::visit::Visit;
 use swarmstep_node::{Scouted, Unconfirmed, deliver, find_members, is_delivered, text_or_file};
 use swarmstep_protocol::Handover;
 
+use crate::invite::pasted_name;
 use crate::{Failure, warrants};
 
 /// A handover takes a few round trips and writes, or some seconds more if the revoked voter was the leader.
@@ -22,7 +23,7 @@ const IF_IT_VOTED: &str = "If this volunteer was a voter, revoke no other until 
 #[derive(Args)]
 pub struct Command {
     /// The volunteer, all of whose invitations so far are revoked
-    #[arg(required_unless_present = "deliver")]
+    #[arg(required_unless_present = "deliver", value_parser = pasted_name)]
     name: Option<Name>,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]

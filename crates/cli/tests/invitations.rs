@@ -75,6 +75,31 @@ fn inviting_a_name_again_says_that_it_is_a_renewal() {
 }
 
 #[test]
+fn a_name_is_revoked_as_the_sheet_has_it_and_stays_so_in_other_capitals() {
+    let (home, _peer) = run();
+    let invite = |list: &str| {
+        fs::write(home.path().join("list.csv"), list).unwrap();
+        printed(swarmstep(home.path(), &["invite", "--from", "list.csv"]))
+    };
+    let rows = invite("name\nAda\n\"O\u{2019}Brien, Pat\"\n");
+    let pats = rows.rsplit('"').nth(1).unwrap();
+    assert!(complaint(swarmstep(home.path(), &["revoke", "pat"])).contains("do you mean \"O'Brien Pat\"?"));
+    assert!(is_welcome(pats));
+    printed(swarmstep(home.path(), &["revoke", "O\u{2019}Brien, Pat"]));
+    assert!(!is_welcome(pats));
+    let rows = invite("name\nADA\no'brien pat\nBen\n");
+    assert!(rows.lines().count() == 2 && rows.contains("Ben"), "{rows}");
+}
+
+#[test]
+fn commands_that_take_a_peers_folder_know_the_organisers() {
+    let (home, _peer) = run();
+    for command in ["status", "dashboard", "audit", "credit"] {
+        assert!(complaint(swarmstep(home.path(), &[command, "--dir", "."])).contains("is the organiser's folder"));
+    }
+}
+
+#[test]
 fn a_volunteer_is_invited_revoked_and_invited_anew() {
     let (home, _peer) = run();
     let invite = |name| printed(swarmstep(home.path(), &["invite", name]));

@@ -9,8 +9,9 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicPtr};
 
-/// No full chunk of a large model is smaller, in any format.
-const LEAST_RETURNED_BYTES: usize = 32 << 10;
+/// A large model's chunk is smaller only at under two bits a value. An owner's network thread takes thousands of those
+/// a second, and has no time to fault each in afresh.
+const LEAST_RETURNED_BYTES: usize = 64 << 10;
 /// A large model's chunk. A step makes and frees thousands, which should not each be faulted in afresh.
 const SPARE: Layout = Layout::new::<[f32; 256 << 10]>();
 

@@ -1,8 +1,10 @@
 //! Verifies the chain of seals in a peer's folder, and says who contributed what. The folder is neither locked nor
 //! changed, so its peer may be running.
 
+mod scan;
+
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,8 +12,9 @@ use swarmstep_protocol::{Charter, Epoch, PeerKey, Samples, Seal, SealError};
 use swarmstep_tensor::Hash;
 use swarmstep_trust::Name;
 
-use crate::Ed25519Verifier;
-use crate::disk::{Dossier, FolderError, read_seals, read_signed_charter, read_votes};
+use self::scan::{Log, Outline, Scan};
+use crate::JoinError;
+use crate::disk::{Dossier, FolderError, SealRecords, read_signed_charter, read_votes};
 use crate::status::Ledger;
 
 /// What a folder's seals prove.
@@ -21,19 +24,23 @@ pub struct Audit {
     pub charter: Arc<Charter>,
     /// Each distinct seal in the log but that of epoch 0, by epoch.
     pub entries: Vec<Entry>,
+    /// The last of them that is kept.
+    pub tip: Option<Seal>,
+    /// How many samples each peer contributed to the kept seals. What was closed in the gaps is not in this.
+    pub totals: BTreeMap<PeerKey, Samples>,
     /// The stretches of the peer's history of which it has no seals, oldest first.
     pub gaps: Vec<Gap>,
     /// What an unfinished write left at the end of the log.
     pub torn_bytes: u64,
     /// See [`names_in`]. The seals do not prove these.
     pub names: BTreeMap<PeerKey, Name>,
+    log: Log,
 }
 
-/// One verified seal.
+/// One verified seal, which [`Audit::seal`] gives.
 #[derive(Debug)]
 pub struct Entry {
-    /// The seal. One without an update is a skip.
-    pub seal: Seal,
+    outline: Outline,
     /// Whether it counts.
     pub standing: Standing,
 }
@@ -66,6 +73,9 @@ pub enum AuditError {
     /// No peer has run in it.
     #[error("{0} is not a peer's folder: it has no charter")]
     NoCharter(PathBuf),
+    /// It is the organiser's.
+    #[error(transparent)]
+    Misnamed(JoinError),
     /// A file cannot be read, or its charter is damaged.
     #[error(transparent)]
     Folder(#[from] FolderError),
@@ -80,52 +90,46 @@ pub enum AuditError {
     Unlinked(Epoch),
 }
 
-impl Entry {
-    /// How many samples each peer contributed to it.
-    pub fn samples(&self) -> BTreeMap<PeerKey, Samples> {
-        let mut samples = BTreeMap::<_, Samples>::new();
-        for contribution in self.seal.update.iter().flat_map(|update| update.contributions()) {
-            *samples.entry(contribution.contributor).or_default() += contribution.samples();
-        }
-        samples
+/// How many samples each peer contributed to a seal.
+pub fn samples_in(seal: &Seal) -> BTreeMap<PeerKey, Samples> {
+    let mut samples = BTreeMap::<_, Samples>::new();
+    for contribution in seal.update.iter().flat_map(|update| update.contributions()) {
+        *samples.entry(contribution.contributor).or_default() += contribution.samples();
     }
+    samples
 }
 
 impl Audit {
     /// Checks every seal in `folder` as a peer would, and every link whose two ends are there.
     pub fn of(folder: &Path) -> Result<Self, AuditError> {
         let signed = read_signed_charter(folder)?.ok_or_else(|| AuditError::NoCharter(folder.into()))?;
-        let charter = signed.charter().clone();
-        let genesis = Seal::genesis(&charter);
-        let (logged, torn_bytes) = read_seals(folder)?;
-        let mut seals = HashMap::from([(genesis.hash(), genesis.clone())]);
-        let mut tip = genesis;
-        for (number, record) in (1..).zip(logged) {
-            let unchecked = record.map_err(|error| match error {
-                FolderError::Damaged(_) => AuditError::Damaged(number),
-                other => other.into(),
-            })?;
-            let seal = signed.check(unchecked, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
-            seals.insert(seal.hash(), seal.clone());
-            // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
-            if !tip.descends_from(seal.rank()) {
-                tip = seal;
-            }
-        }
-        let mut newest_first: Vec<&Seal> = seals.values().collect();
-        newest_first.sort_by_key(|seal| Reverse((seal.epoch, seal.rank())));
-        for seal in newest_first.iter().rev() {
-            if seals.get(&seal.parent).is_some_and(|parent| seal.check_follows(parent, charter.staleness).is_err()) {
-                return Err(AuditError::Unlinked(seal.epoch));
-            }
-        }
+        let unreadable =
+            |error| JoinError::if_organisers(folder).map_or(AuditError::Folder(error), AuditError::Misnamed);
+        let (charter, records) = (signed.charter().clone(), SealRecords::open(folder).map_err(unreadable)?);
+        let (torn_bytes, log) = (records.torn_bytes, Log { charter: signed, records });
+        let Scan { outlines: mut newest_first, positions, tip, mut totals, .. } = log.scan()?;
+        let (last, logged) = (log.read(&newest_first[tip])?, newest_first[tip].clone());
+        newest_first.sort_unstable_by_key(|it| Reverse((it.rank.epoch, it.rank)));
         // Until a seal follows a rollback, only the order shows what has been undone.
         let order = read_votes(folder)?.1.into_iter().rfind(|anchor| anchor.body.is_order()).map(|it| it.body);
-        let undone = order.filter(|it| it.rollback > tip.eras.rollback && tip.has_behind_it(it.floor.rank));
-        let is_left = |seal: &&Seal| undone.as_ref().is_some_and(|it| seal.epoch <= it.floor.rank.epoch);
-        let tip = newest_first.iter().copied().filter(is_left).find(|it| tip.has_behind_it(it.rank())).unwrap_or(&tip);
-        let (entries, gaps) = place(tip, &newest_first, &seals)?;
-        Ok(Self { charter, entries, gaps, torn_bytes, names: names_in(folder) })
+        let undone = order.filter(|it| it.rollback > last.eras.rollback && last.has_behind_it(it.floor.rank));
+        let is_left = |seal: &&Outline| undone.as_ref().is_some_and(|it| seal.rank.epoch <= it.floor.rank.epoch);
+        let tip = newest_first.iter().filter(is_left).find(|it| last.has_behind_it(it.rank)).unwrap_or(&logged);
+        let (entries, gaps) = place(tip, &newest_first, |seal| positions.contains_key(seal))?;
+        for entry in entries.iter().filter(|entry| entry.standing != Standing::Kept) {
+            for (peer, Samples(samples)) in samples_in(&log.read(&entry.outline)?) {
+                totals.entry(peer).and_modify(|total| *total -= u128::from(samples));
+            }
+        }
+        let counted = totals.into_iter().filter(|&(_, total)| total > 0);
+        let totals = counted.map(|(peer, total)| (peer, Samples(total.try_into().unwrap_or(u64::MAX)))).collect();
+        let tip = Some(log.read(tip)?).filter(|tip| tip.epoch > Epoch(0));
+        Ok(Self { charter, entries, tip, totals, gaps, torn_bytes, names: names_in(folder), log })
+    }
+
+    /// Reads an entry's seal from the log again. One without an update is a skip.
+    pub fn seal(&self, entry: &Entry) -> Result<Seal, FolderError> {
+        self.log.read(&entry.outline)
     }
 
     /// The seals on the peer's history.
@@ -135,17 +139,8 @@ impl Audit {
 
     /// How many updates the kept seals have, and how many lead to the last of them.
     pub fn epochs_seen_and_closed(&self) -> (u64, u64) {
-        let seen = self.kept().filter(|entry| entry.seal.update.is_some()).count();
-        (seen as u64, self.kept().last().map_or(0, |tip| tip.seal.closed))
-    }
-
-    /// How many samples each peer contributed to the kept seals. What was closed in the gaps is not in this.
-    pub fn totals(&self) -> BTreeMap<PeerKey, Samples> {
-        let mut totals = BTreeMap::<_, Samples>::new();
-        for (peer, samples) in self.kept().flat_map(Entry::samples) {
-            *totals.entry(peer).or_default() += samples;
-        }
-        totals
+        let seen = self.kept().filter(|entry| entry.outline.has_update).count();
+        (seen as u64, self.tip.as_ref().map_or(0, |tip| tip.closed))
     }
 }
 
@@ -159,24 +154,25 @@ pub fn names_in(folder: &Path) -> BTreeMap<PeerKey, Name> {
 
 /// Walks back from `tip`: by hash where the parent is there, and by lineage across a gap.
 fn place(
-    tip: &Seal,
-    newest_first: &[&Seal],
-    seals: &HashMap<Hash, Seal>,
+    tip: &Outline,
+    newest_first: &[Outline],
+    is_logged: impl Fn(&Hash) -> bool,
 ) -> Result<(Vec<Entry>, Vec<Gap>), AuditError> {
     let (mut entries, mut gaps, mut child) = (Vec::new(), Vec::new(), tip);
-    for &seal in newest_first {
+    for outline in newest_first {
+        let (seal, next) = (outline.rank, child.rank);
         // A round seals once, so a second seal of one branch and epoch is a forgery.
-        if (seal.epoch, seal.lineage.branch()) == (child.epoch, child.lineage.branch()) && seal.hash() != child.hash() {
+        if (seal.epoch, seal.branch) == (next.epoch, next.branch) && seal != next {
             return Err(AuditError::Unlinked(seal.epoch));
         }
-        let standing = if seal.hash() == tip.hash() || seal.hash() == child.parent {
+        let standing = if seal == tip.rank || seal.seal == child.parent {
             Standing::Kept
-        } else if seal.epoch >= child.epoch || seals.contains_key(&child.parent) {
+        } else if seal.epoch >= next.epoch || is_logged(&child.parent) {
             Standing::Abandoned
-        } else if seal.epoch == Epoch(0) || child.descends_from(seal.rank()) {
-            let closed = child.closed.checked_sub(seal.closed + u64::from(child.update.is_some()));
-            let closed = closed.filter(|_| seal.epoch.next() < child.epoch).ok_or(AuditError::Unlinked(child.epoch))?;
-            gaps.push(Gap { after: seal.epoch, before: child.epoch, closed });
+        } else if seal.epoch == Epoch(0) || child.descends_from(seal) {
+            let closed = next.closed.checked_sub(seal.closed + u64::from(child.has_update));
+            let closed = closed.filter(|_| seal.epoch.next() < next.epoch).ok_or(AuditError::Unlinked(next.epoch))?;
+            gaps.push(Gap { after: seal.epoch, before: next.epoch, closed });
             Standing::Kept
         } else if child.lineage.reaches_back_to(seal.epoch) {
             Standing::Abandoned
@@ -184,9 +180,9 @@ fn place(
             Standing::Unknown
         };
         if standing == Standing::Kept {
-            child = seal;
+            child = outline;
         }
-        entries.extend((seal.epoch > Epoch(0)).then(|| Entry { seal: seal.clone(), standing }));
+        entries.extend((seal.epoch > Epoch(0)).then(|| Entry { outline: outline.clone(), standing }));
     }
     entries.reverse();
     gaps.reverse();

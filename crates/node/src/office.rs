@@ -56,6 +56,8 @@ pub enum OfficeError {
     NoKey(PathBuf),
     #[error("nobody called \"{name}\" has been invited: the names are in {list}")]
     Unknown { name: Name, list: PathBuf },
+    #[error("nobody called \"{name}\" has been invited: do you mean \"{like}\"? `swarmstep volunteers` lists them all")]
+    Misspelt { name: Name, like: Name },
     #[error("\"{0}\" already has an invitation that may vote: revoke it first, and then invite them without a vote")]
     HasVote(Name),
     #[error("\"{0}\" already has an invitation without a vote: revoke it first, and then invite them with one")]
@@ -310,11 +312,7 @@ impl Office {
     }
 
     /// An invitation with which to call on the swarm, at `peers` or else the usual ones.
-    pub fn own_invitation(&self, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        self.invite_as(Deed::Invited, &OWN_NAME.parse().expect("it is a plain word"), peers)
-    }
-
-    /// The same without a vote, and without noting it in the list. It must not leave this process.
+    /// It has no vote, and is not noted in the list. It must not leave this process.
     pub fn passing_invitation(&self, peers: &[Place]) -> Result<Invitation, OfficeError> {
         let name = OWN_NAME.parse().expect("it is a plain word");
         let invitation = self.organiser.invite_without_vote(&name, self.standing(&name)?.revocations);
@@ -349,7 +347,11 @@ impl Office {
     pub fn revoke(&self, name: &Name, peers: &[Place]) -> Result<Notice, OfficeError> {
         let (peers, revocations) = (self.or_usual(peers)?, self.standing(name)?.revocations);
         if !self.has_heard_of(name)? && self.knows_all_volunteers()? {
-            return Err(OfficeError::Unknown { name: name.clone(), list: self.folder.join(VOLUNTEERS_FILE) });
+            let (part, name) = (name.as_str().to_lowercase(), name.clone());
+            return Err(match self.volunteers()?.into_keys().find(|it| it.as_str().to_lowercase().contains(&part)) {
+                Some(like) => OfficeError::Misspelt { name, like },
+                None => OfficeError::Unknown { name, list: self.folder.join(VOLUNTEERS_FILE) },
+            });
         }
         self.note(Deed::Revoked, &[name])?;
         let sign = |serial| self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);

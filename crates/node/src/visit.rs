@@ -223,6 +223,11 @@ impl Visit {
         self.until(|visitor| visitor.quorum())
     }
 
+    /// The same, but over as soon as they are seen to, for a caller who needs no list of the peers.
+    pub fn quorum_at_once(&mut self) -> Result<Quorum, FetchError> {
+        self.until(|visitor| visitor.has_seen_quorum_work().then_some(Quorum::Working).or_else(|| visitor.quorum()))
+    }
+
     /// Waits so long at most for the voters to drop those who are revoked. `None` if no peer has answered.
     pub fn handover(&mut self, patience: Duration) -> Result<Option<Handover>, FetchError> {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);

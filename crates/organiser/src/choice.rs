@@ -25,7 +25,7 @@ const MAX_CHECKPOINT_EVERY: u64 = 100;
 
 /// The codecs that are known to train this model well, from the exact to the coarsest.
 pub fn codecs_to_consider(model: &Model) -> Vec<Codec> {
-    LADDER.into_iter().chain(model.steps_at_owners().then_some(Codec::FACTORED)).collect()
+    LADDER.into_iter().chain(model.steps_at_owners().then_some(Codec::LEAN)).collect()
 }
 
 /// The most exact codec that gives short epochs, or else the coarsest that is known to train well. Where owners step,
@@ -37,6 +37,13 @@ pub fn codec_for(model: &Model) -> Codec {
         estimate.epoch <= SHORT_EPOCH && (!model.steps_at_owners() || spares_disks(&estimate, MAX_CHECKPOINT_EVERY))
     };
     *codecs.iter().find(will_do).or(codecs.last()).expect("there are codecs")
+}
+
+/// The same for a pretrained model, which is spared the ladder's last rung. A few columns have most of its gradient, and
+/// at two bits their noise drowns the others. See journal/one-command.md.
+pub fn codec_for_pretrained(model: &Model) -> Codec {
+    let [.., finer, coarsest] = LADDER;
+    Some(codec_for(model)).filter(|&codec| codec != coarsest).unwrap_or(finer)
 }
 
 /// A model with the same trained and fixed tensors that steps at its owners, for estimates.

@@ -7,7 +7,8 @@ mod init;
 mod recipe;
 
 pub use choice::{
-    MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners, with_owners,
+    MAX_DAILY_WRITES, checkpoint_interval, codec_for, codec_for_pretrained, codecs_to_consider, recommends_owners,
+    with_owners,
 };
 pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};

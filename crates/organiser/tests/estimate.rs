@@ -1,6 +1,8 @@
 //! The codec that a run gets if it names none, and what its organiser is told to expect.
 
-use swarmstep_organiser::{Estimate, MAX_DAILY_WRITES, checkpoint_interval, codec_for, recommends_owners, with_owners};
+use swarmstep_organiser::{
+    Estimate, MAX_DAILY_WRITES, checkpoint_interval, codec_for, codec_for_pretrained, recommends_owners, with_owners,
+};
 use swarmstep_tensor::{Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
 fn model(parameters: u64) -> Model {
@@ -13,6 +15,12 @@ fn small_models_stay_exact_and_larger_ones_get_coarser_codecs() {
     let chosen = [1_000, 5_000_000, 10_000_000, 30_000_000, 400_000_000, 10_000_000_000]
         .map(|parameters| codec_for(&model(parameters)).to_string());
     assert_eq!(chosen, ["f32", "f32", "int8", "rot4-4", "rot2-4", "rot2-4"]);
+}
+
+#[test]
+fn a_pretrained_model_gets_four_bits_at_least() {
+    let chosen = [1_000, 10_000_000, 82_000_000].map(|size| codec_for_pretrained(&model(size)).to_string());
+    assert_eq!(chosen, ["f32", "int8", "rot4-4"]);
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub use crate::client::{
 };
 pub use crate::format::vote_file::VoteFile;
 pub use crate::peer::{Finish, Peer, RoundSnapshot, Snapshot};
+pub use crate::runtime::context::FROZEN;
 pub use crate::storage::MAX_DAILY_WRITES;
 pub use crate::training::drops::{DropReason, Drops};
 pub use crate::training::rows::{Rows, RowsError, Seating};

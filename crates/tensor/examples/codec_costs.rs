@@ -14,13 +14,13 @@ use swarmstep_tensor::{Chunk, Codec, Coded, Stage, sum};
 
 /// As in a model of 400M parameters.
 const CHUNK_LEN: usize = 256 << 10;
-const PARTS: usize = 32;
+const PARTS: usize = 64;
 const REPEATS: usize = 15;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut names: Vec<String> = std::env::args().skip(1).collect();
     if names.is_empty() {
-        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1", "fitted", "fitted-1of32", "factored"]
+        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1", "fitted", "lean", "lean-1of8"]
             .map(String::from)
             .into();
     }

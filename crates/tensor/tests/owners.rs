@@ -130,7 +130,9 @@ fn assert_codes_follow_exact_steps(model: &Model, steps: u64) {
     let exact = after(Format::F32);
     for format in Format::ALL.into_iter().filter(|format| update_formats().contains(format)) {
         let error = rms(after(format).iter().zip(&exact).map(|(a, b)| a - b)) / rms(exact.clone());
-        assert!(error < 0.06, "{format:?} is off by {error}");
+        // The step of `lean` sends half as many values as the next coarsest, so it lags twice as far.
+        let limit = if format == Codec::LEAN.format(Stage::Update) { 0.11 } else { 0.06 };
+        assert!(error < limit, "{format:?} is off by {error}");
     }
 }
 
@@ -139,7 +141,7 @@ fn what_a_code_leaves_out_is_sent_later() {
     assert_codes_follow_exact_steps(&small(), 100);
 }
 
-/// The coarsest code lags by three steps, and a hundredth of that lag is given up at each step. So 3% never arrive.
+/// 1 of 16 lags by three steps, and a hundredth of that lag is given up at each step. So 3% never arrive.
 #[test]
 fn with_the_defaults_a_codes_error_does_not_pile_up() {
     let tensors = named(&[("wte.weight", &[40, 32]), ("up", &[64, 32]), ("down", &[32, 64]), ("bias", &[64])]);

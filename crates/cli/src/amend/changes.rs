@@ -139,7 +139,10 @@ impl Changes {
         if self.close && halted < Some(Halt::Ended) {
             return Err(Mistake::NotEnded);
         }
-        changes.retain(|&change| before.with(change) != before);
+        // A value that is named for an epoch must hold there even if a later amendment changes it sooner.
+        let is_unsigned =
+            |change| self.from.is_some() && !footing.amendments.list().contains(&Amendment { from, change });
+        changes.retain(|&change| before.with(change) != before || is_unsigned(change));
         let added = Vec::from_iter(changes.into_iter().map(|change| Amendment { from, change }));
         charter.admits(&[footing.amendments.list(), &added].concat())?;
         if added.is_empty() { Err(Mistake::NoChange) } else { Ok(added) }
@@ -152,7 +155,9 @@ impl Changes {
             let final_share = self.final_lr.unwrap_or(0.0) / rate;
             let warmup_steps = before.warmup_steps.min(steps);
             let decay = Decay::AfterStable { stable_steps: steps - warmup_steps, steps: epochs, final_share };
-            let changes = vec![Change::PeakRate(rate), Change::Curve { warmup_steps, decay }];
+            // No rate was named. A fall from the peak begins wherever other amendments will have put that.
+            let peak = (rate != before.peak_rate).then_some(Change::PeakRate(rate));
+            let changes = peak.into_iter().chain([Change::Curve { warmup_steps, decay }]).collect();
             return if rate > 0.0 { Ok(changes) } else { Err(Mistake::ScheduleIsOver) };
         }
         let rate = self.lr.map(Change::PeakRate);

@@ -51,6 +51,10 @@ pub fn settings(charter: &Charter, seal: &Seal) -> Vec<String> {
 pub fn entry((amendment, onset): (Amendment, Option<Onset>)) -> String {
     let (name, value) = describe(amendment.change);
     match onset {
+        // It came late, or a rollback has undone the epoch at which it began.
+        Some(onset) if onset.epoch > amendment.from.next() => {
+            format!("since epoch {}, {name} is {value} (signed for epoch {})", onset.epoch, amendment.from)
+        }
         Some(onset) => format!("since epoch {}, {name} is {value}", onset.epoch),
         None => format!("from epoch {}, {name} will be {value}", amendment.from),
     }

@@ -1,9 +1,10 @@
 //! The organiser's spreadsheet of volunteers, and the same again with their invitations.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
 use clap::Args;
 use encoding_rs::{Encoding, UTF_8};
@@ -72,7 +73,8 @@ impl List {
         let (text, used) = sheet::decode(bytes, form.encoding);
         let sheet = Sheet::parse(&text, &form.columns[0])?;
         let columns = form.columns.iter().map(|title| sheet.column(title)).collect::<Result<Vec<_>, _>>()?;
-        let texts: Vec<_> = sheet.rows.iter().map(|(line, cells)| (*line, as_typed(cells, &columns))).collect();
+        let name = |cells: &[String]| as_typed(&Vec::from_iter(columns.iter().map(|&at| &*cells[at])).join(" "));
+        let texts: Vec<_> = sheet.rows.iter().map(|(line, cells)| (*line, name(cells))).collect();
         let is_guess = form.encoding.is_none() && used.output_encoding() != UTF_8;
         if let Some((line, text)) = texts.iter().find(|(_, text)| is_guess && !text.is_ascii()) {
             let used = used.name();
@@ -101,6 +103,16 @@ impl List {
         }
     }
 
+    /// Takes a name that differs from a `known` one only in its capitals for that one, as it would within the list.
+    pub fn respell<T>(&mut self, known: &BTreeMap<Name, T>) {
+        let spellings: HashMap<_, _> = known.keys().map(|name| (name.as_str().to_lowercase(), name)).collect();
+        for name in self.names.iter_mut().filter(|name| !known.contains_key(name)) {
+            if let Some(&earlier) = spellings.get(&name.as_str().to_lowercase()) {
+                name.clone_from(earlier);
+            }
+        }
+    }
+
     /// The rows of those who have an invitation here, with a column for it.
     pub fn with_invitations(self, invitations: &[Invitation]) -> Vec<u8> {
         let column = self.sheet.column(INVITATION_COLUMN).unwrap_or(self.sheet.header.len());
@@ -116,11 +128,15 @@ impl List {
     }
 }
 
-/// A row's name as a keyboard gives it, so that `revoke` can be told it. A comma would make it two in a list of voters.
-fn as_typed(cells: &[String], columns: &[usize]) -> String {
-    let text: String = columns.iter().map(|&column| cells[column].replace(',', " ") + " ").collect();
-    let words: Vec<_> = text.split_whitespace().collect();
-    words.join(" ").replace('\u{2019}', "'").nfc().collect()
+/// A name as a keyboard gives it. A comma would make it two in a list of voters.
+fn as_typed(text: &str) -> String {
+    let text = text.replace(',', " ").replace('\u{2019}', "'");
+    Vec::from_iter(text.split_whitespace()).join(" ").nfc().collect()
+}
+
+/// A name on the command line, which may have been pasted from the list.
+pub fn pasted_name(text: &str) -> Result<Name, <Name as FromStr>::Err> {
+    text.parse().or_else(|_| as_typed(text).parse())
 }
 
 #[cfg(test)]
@@ -159,6 +175,7 @@ mod tests {
     fn a_list_that_could_be_misread_is_refused_with_its_lines() {
         for (file, words) in [
             ("ada\nben\n", "no header names a column \"name\""),
+            ("Sign-ups\nTime,Your name\n9,ada\n", "Its columns seem to be \"Time\", \"Your name\""),
             ("name\n\n", "no row below"),
             ("name,note\nada,\"hello\nben,\n", "line 2 opens a quote"),
             ("name,email\nLovelace, Ada,a@b\n", "line 2 has more cells"),

@@ -8,7 +8,7 @@ use std::process::{Command, Output};
 use serde_json::{Value, json};
 use swarmstep_lab::record::{Digest, Entry, History, Name};
 use swarmstep_node::Ed25519Verifier;
-use swarmstep_node::audit::{Audit, Entry as AuditEntry, Standing};
+use swarmstep_node::audit::{Audit, Standing};
 use swarmstep_node::disk::{SEALS_FILE, read_seals, read_signed_charter};
 use swarmstep_protocol::{Ballot, Body, UncheckedProposal, UncheckedSeal};
 use swarmstep_tensor::Hash;
@@ -75,14 +75,16 @@ pub fn assert_a_restart_brings_back_no_lost_branch(run: &Run) {
     let mut tried = 0;
     for peer in run.survivors() {
         let folder = folder.join("peers").join(&**peer);
-        let Audit { entries, .. } = Audit::of(&folder).unwrap();
-        let Some(rival) = entries.iter().rfind(|it| it.standing == Standing::Abandoned) else { continue };
-        let is_shared = |it: &&AuditEntry| it.standing == Standing::Kept && rival.seal.descends_from(it.seal.rank());
-        let Some(shared) = entries.iter().find(is_shared) else { continue };
+        let audit = Audit::of(&folder).unwrap();
+        let seal = |entry| audit.seal(entry).unwrap();
+        let Some(rival) = audit.entries.iter().rfind(|it| it.standing == Standing::Abandoned).map(seal) else {
+            continue;
+        };
+        let Some(shared) = audit.kept().map(seal).find(|it| rival.descends_from(it.rank())) else { continue };
         let logged = read_seals(&folder).unwrap().0.map(Result::unwrap);
-        let seals = Vec::from_iter(logged.chain([rival.seal.unchecked(), shared.seal.unchecked()]));
+        let seals = Vec::from_iter(logged.chain([rival.unchecked(), shared.unchecked()]));
         fs::write(folder.join(SEALS_FILE), forge(&seals)).unwrap();
-        assert_eq!(Audit::of(&folder).unwrap().kept().last().unwrap().seal.rank(), rival.seal.rank(), "{peer}");
+        assert_eq!(Audit::of(&folder).unwrap().tip.unwrap().rank(), rival.rank(), "{peer}");
         tried += 1;
     }
     assert!(tried > 0, "no peer has logged both sides of a fork");
@@ -140,6 +142,19 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
     };
     refused(usurped(|_| {}), "the chain breaks at epoch");
     refused(usurped(|body| body.parent.0[0] ^= 1), "the chain breaks at epoch");
+
+    // The same holds for a link whose two ends are not neighbours in the log, or are in different logs.
+    let mut body = Body::clone(&charter.check(seals[4].clone(), &Ed25519Verifier).unwrap());
+    body.closed -= 1;
+    refused(forge(&[&seals[..4], &seals[..1], &[sign_alone(body)]].concat()), "the chain breaks at epoch 5");
+    fs::write(&path, &log).unwrap();
+    let (whole, older) = (audit_json(&folder), folder.join("older-seals.log"));
+    fs::write(&older, forge(&seals[..3]).repeat(400)).unwrap();
+    fs::write(&path, forge(&[&seals[..1], &seals[3..]].concat())).unwrap();
+    assert_eq!(audit_json(&folder), whole);
+    fs::write(&older, &log[..third_at + 50]).unwrap();
+    refused(forge(&seals[2..]), "record 3 of the chain is damaged");
+    fs::remove_file(older).unwrap();
 
     fs::write(&path, forge(&[&seals[..2], &seals[3..]].concat())).unwrap();
     assert_eq!(audit_json(&folder)["gaps"], json!([{ "after": 2, "before": 4, "closed": 1 }]));

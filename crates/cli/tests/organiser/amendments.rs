@@ -48,7 +48,7 @@ fn an_amendment_outlasts_a_rollback_and_a_blackout_and_the_run_then_ends_and_is_
     assert!(follower.ends().success());
 
     let audit = swarmstep_node::audit::Audit::of(&run.path("first")).unwrap();
-    let seals = Vec::from_iter(audit.kept().map(|entry| entry.seal.clone()));
+    let seals = Vec::from_iter(audit.kept().map(|entry| audit.seal(entry).unwrap()));
     let last = seals.last().unwrap();
     let exports = fs::read_dir(run.path("exports")).unwrap().map(|entry| entry.unwrap().path());
     fs::copy(exports.max().unwrap(), run.path("model.safetensors")).unwrap();
@@ -96,4 +96,27 @@ fn an_offline_key_pauses_a_run_and_signs_nothing_stale_or_forged() {
     assert_eq!(last.halt(), Some(Halt::Paused));
     run.succeed("amend --dir office --resume --yes");
     eventually("the run to go on", || trainer.seals().pop().filter(|seal| seal.closed > last.closed + 2));
+}
+
+#[test]
+fn a_value_that_is_named_for_a_later_epoch_returns_there_though_it_was_in_force_when_it_was_signed() {
+    let (run, first) = Run::begin("");
+    name_in_office(&run, &first);
+    run.attempt("amend --dir office --lr 1 --yes").assert_refused("has those settings already");
+    run.succeed("amend --dir office --lr 1 --checkpoint-every 7 --from 12 --yes");
+    run.attempt("amend --dir office --lr 1 --from 12 --yes").assert_refused("has those settings already");
+    // A cool-down names no rate, and so brings none back.
+    run.succeed("amend --dir office --cool-down 1000 --from 10 --yes");
+    run.succeed("amend --dir office --lr 0.25 --from 8 --yes");
+
+    let trainer = Training::join(&run, &first);
+    trainer.go_on();
+    let last = eventually("epoch 12", || trainer.seals().pop().filter(|seal| seal.epoch >= Epoch(12)));
+    let rates = last.course().entries().filter_map(|(amendment, onset)| match amendment.change {
+        Change::PeakRate(rate) => Some((onset?.epoch.0, rate)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(rates), [(12, 1.0), (8, 0.25)]);
+    let in_force = last.course().changes(last.closed).filter(|change| matches!(change, Change::PeakRate(_))).last();
+    assert_eq!(in_force, Some(Change::PeakRate(1.0)));
 }

@@ -401,7 +401,7 @@ fn an_audit_counts_no_epoch_that_a_rollback_has_undone_though_nothing_was_sealed
     // As if Ada's peer had been stopped before it had a state to go on from.
     fs::write(run.path("ada/seals.log"), seals).unwrap();
     let audit = Audit::of(&run.path("ada")).unwrap();
-    assert_eq!(audit.kept().last().unwrap().seal.rank(), target);
+    assert_eq!(audit.tip.unwrap().rank(), target);
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn a_swarm_is_upgraded_one_peer_at_a_time_and_loses_no_epoch() {
     next_release(&run, &format!("{upgrade} --force")).says("Confirmed by a quorum");
     eventually("the new behaviour", || helpers.iter_mut().any(|it| it.program.has_said(NEW_BEHAVIOUR)).then_some(()));
     assert!(trainer.ending().unwrap_err().to_string().contains("install a newer swarmstep"));
-    assert!(Audit::of(&run.path("first")).unwrap().kept().last().unwrap().seal.descends_from(before.rank()));
+    assert!(Audit::of(&run.path("first")).unwrap().tip.unwrap().descends_from(before.rank()));
 
     let late = format!("join {} --dir cleo --listen 127.0.0.1:0", run.invite("cleo", &helpers[0]));
     run.attempt(&late).assert_refused("install a newer swarmstep");

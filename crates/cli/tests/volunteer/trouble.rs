@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use serde_json::Value;
 use swarmstep_node::audit::Audit;
+use swarmstep_node::disk::state_files;
+use swarmstep_node::status::Warning;
 use swarmstep_node::{Batch, Computed, Loss, Trainer};
 
 use crate::browser::Browser;
@@ -74,20 +76,34 @@ fn the_page_and_the_metrics_show_another_members_held_out_loss_a_spike_and_who_i
     assert_eq!(metric("learning_rate", ""), Some(0.02));
     eventually("their metrics", || metric("epoch_stage_seconds", "gathering").and(metric("gradient_norm", "")));
 
-    let seal = Audit::of(&swarm.folder(EVALUATOR)).unwrap().kept().last().unwrap().seal.clone();
+    let seal = Audit::of(&swarm.folder(EVALUATOR)).unwrap().tip.unwrap();
     evaluator.report_held_out_loss(&seal, 1.25);
     let legend = format!("{EVALUATOR} held out: 1.2500 at epoch {}", seal.epoch);
     browser.page_when("the held-out loss", |page| has(page, "legend", &legend) && page["dots"] == 1);
     assert_eq!(metric("held_out_loss", &format!("evaluator=\"{EVALUATOR}\"")), Some(1.25));
 
-    let saved = cy.status().checkpoints.iter().nth_back(1).unwrap().epoch;
+    let calm = cy.status().history.last().unwrap().epoch;
     factors[0].store(200, Relaxed);
     let page = browser.page_when("the spike", |page| has(page, "notices", "rollback --to"));
     let after = |words| -> u64 {
         let (_, rest) = page["notices"].as_str().unwrap().split_once(words).unwrap();
         rest.split([',', '.']).next().unwrap().parse().unwrap()
     };
-    assert!((saved..after("The loss jumped at epoch ")).contains(&after("--to ")), "{page}");
+    assert!((1..after("The loss jumped at epoch ")).contains(&after("--to ")), "{page}");
+    eventually(
+        "the warning to name the last sound checkpoint that a holder has, and the list none that is deleted",
+        || {
+            let (status, files) = (cy.status(), state_files(&swarm.folder("ada")).unwrap());
+            let is_held =
+                |epoch: &u64| files.iter().any(|file| file.to_string_lossy().contains(&format!("{epoch:012}-")));
+            let is_right = |warning: &Warning| {
+                matches!(*warning, Warning::LossSpike { sound, checkpoint, .. }
+                if sound + 2 >= calm && checkpoint == (1..=sound).rfind(is_held))
+            };
+            (status.checkpoints.iter().all(|it| is_held(&it.epoch)) && status.warnings.iter().any(is_right))
+                .then_some(())
+        },
+    );
     eventually("its metric", || metric("warning", "loss_spike"));
 
     browser.click("#log");

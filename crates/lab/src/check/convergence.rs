@@ -423,6 +423,7 @@ impl<'a> Swarm<'a> {
                     });
                     let fault = match peer.at {
                         None if newest > 1 => "has not caught up".into(),
+                        Some((_, seal)) if self.is_skip_on_its_way(seal, newest_seal, t) => continue,
                         Some((epoch, _)) if newest > epoch + 1 => format!("is at epoch {epoch}"),
                         _ if parted_at_s.is_some_and(|at_s| t - at_s > CALM_S) => "is on another history".into(),
                         _ => continue,
@@ -434,6 +435,12 @@ impl<'a> Swarm<'a> {
             findings.add(CatchingUp, t, Some(name), peer.epoch(), evidence);
             self.blamed.insert(name);
         }
+    }
+
+    /// A skip can pass several numbers, and no two peers take it in the same instant. They hold the same state meanwhile.
+    fn is_skip_on_its_way(&self, own: Digest, newest: Digest, t: f64) -> bool {
+        let next = self.history.seal(newest).filter(|it| it.sealed.parent == Some(own));
+        next.is_some_and(|it| !it.sealed.is_step() && t - it.t <= CHECK_IN_S)
     }
 
     /// Whether this is a new peer that has caught up, and the first seal that could seat it, on the branch of `newest`, is

@@ -103,7 +103,11 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
 /// Judges an answer that is not below the mark on a peer's disk, but below one that it had on an earlier disk.
 fn check_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line, epoch: u64, findings: &mut Findings) {
     let Some(own) = lives.get(peer).filter(|own| (own.mark..own.highest).contains(&epoch)) else { return };
-    let knows_better = |life: &Life| life.exit.is_none() && life.cuts + own.cuts == 0 && life.mark >= own.highest;
+    // One that has only just come to that number, by a seal that is on its way to this peer too, knew no better.
+    let known_by_s = own.online_at_s.max(line.t - GET_IN_TOUCH_S);
+    let knows_better = |life: &Life| {
+        life.exit.is_none() && life.cuts + own.cuts == 0 && life.mark.min(life.mark_at(known_by_s)) >= own.highest
+    };
     let back_for_s = |life: &Life| line.t - life.online_at_s.max(life.healed_at_s).max(own.healed_at_s);
     let fault = || format!("had told epoch {} before its disk was replaced", own.highest);
     let others = lives.iter().filter(|(_, life)| knows_better(life) && back_for_s(life) >= GET_IN_TOUCH_S);

@@ -83,6 +83,21 @@ fn a_record_with_a_branch_a_skip_restarts_and_checkpoints_is_clean() {
 }
 
 #[test]
+fn a_peer_knows_better_if_it_had_the_epoch_at_the_wiped_peers_start_or_five_seconds_before_its_answer() {
+    for (reached_s, answered_s, is_blamed) in [(30.9, 32.0, true), (34.9, 40.0, true), (35.1, 40.0, false)] {
+        let mut script = clean();
+        script.close(25.0, "b4", "a3", &["q"]);
+        script.close(reached_s, "a4", "a3", &["p"]);
+        restart(&mut script, 30.0, "q", Exit::Wipe);
+        script.add(answered_s, "q", caught_up("a3"));
+        match is_blamed {
+            true => assert_broken(&script, EpochsAndTags, Some("q"), "had told epoch 4"),
+            false => assert_kept(&script),
+        }
+    }
+}
+
+#[test]
 fn an_epoch_may_fall_after_a_wipe_if_all_who_know_better_are_away_and_after_nothing_else() {
     for how in [Exit::Wipe, Exit::Kill, Exit::Quit, Exit::Corrupt, Exit::Sleep] {
         let mut script = clean();

@@ -26,6 +26,8 @@ pub struct Coverage {
     forced: BTreeMap<Limit, u64>,
     /// In how many runs each was used, and the lowest seed among them with its evidence.
     excuses: BTreeMap<Excuse, (u64, u64, String)>,
+    /// The runs in which any was.
+    excused: u64,
     runs: u64,
     rollbacks: usize,
     epochs: usize,
@@ -37,6 +39,7 @@ impl Coverage {
     /// Counts one run.
     pub fn add(&mut self, seed: u64, played: &Played) {
         self.runs += 1;
+        self.excused += u64::from(!played.report.excuses.is_empty());
         for used in &played.report.excuses {
             let (runs, lowest, evidence) = self.excuses.entry(used.excuse).or_insert((0, u64::MAX, String::new()));
             *runs += 1;
@@ -113,6 +116,7 @@ impl fmt::Display for Coverage {
             writeln!(f, "{what} in {seeds} of {runs} ({percent:.1}%): {}", limits.join(", "))?;
         }
         writeln!(f, "{} rollbacks", self.rollbacks)?;
+        writeln!(f, "needed an excuse in {} of {}", self.excused, self.runs)?;
         for (excuse, (runs, seed, evidence)) in &self.excuses {
             writeln!(f, "excused in {runs} of {}: {excuse}\n    as in seed {seed} {evidence}", self.runs)?;
         }

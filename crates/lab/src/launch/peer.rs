@@ -134,6 +134,18 @@ fn own_dht(assignment: &Assignment) -> io::Result<Dht> {
     })))
 }
 
+/// The same sockets, whose link is emulated beside the node's network thread, which a volunteer's router takes no time of.
+/// That is worth a thread where peers are spread over hosts, and so have cores to spare.
+fn on_own_thread(bind: transport::Datagrams) -> io::Result<transport::Datagrams> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name("link".into()).spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    Ok(Arc::new(move |address| {
+        let _inside = handle.enter();
+        bind(address)
+    }))
+}
+
 /// The lab's handles on a running node.
 struct Peer {
     node: Handle,
@@ -161,6 +173,7 @@ impl Peer {
 
         let links = Table::open(&assignment.links)?;
         let own_address = SocketAddr::from((assignment.home_ip.unwrap_or(links.ip(index)), port));
+        let is_spread = links.rows()[index].berth().is_some();
         let router = Router::new(Arc::new(links), index);
         let link = router.clone();
         let config = Config {
@@ -174,6 +187,7 @@ impl Peer {
             slow_link_patience: None,
             datagrams: Some(match assignment.home_ip {
                 Some(_) => transport::udp(),
+                None if is_spread => on_own_thread(datagrams(router.clone()))?,
                 None => datagrams(router.clone()),
             }),
             transport: match assignment.home_ip {

@@ -65,11 +65,17 @@ impl AsyncUdpSocket for Socket {
         buffers: &mut [IoSliceMut<'_>],
         arrivals: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let burst = ready!(self.inbox.poll_recv(cx)).ok_or(io::ErrorKind::NetworkDown)?;
-        let (arrival, bytes) = (&mut arrivals[0], burst.contents().len().min(buffers[0].len()));
-        buffers[0][..bytes].copy_from_slice(&burst.contents()[..bytes]);
-        (arrival.addr, arrival.len, arrival.stride) = (burst.from().into(), bytes, burst.stride());
-        Poll::Ready(Ok(1))
+        // As many at once as the kernel would give, or QUIC would answer each by itself however far behind it was.
+        let mut bursts = Vec::new();
+        if ready!(self.inbox.poll_recv_many(cx, &mut bursts, buffers.len().min(arrivals.len()))) == 0 {
+            return Poll::Ready(Err(io::ErrorKind::NetworkDown.into()));
+        }
+        for ((burst, buffer), arrival) in bursts.iter().zip(buffers).zip(arrivals) {
+            let bytes = burst.contents().len().min(buffer.len());
+            buffer[..bytes].copy_from_slice(&burst.contents()[..bytes]);
+            (arrival.addr, arrival.len, arrival.stride) = (burst.from().into(), bytes, burst.stride());
+        }
+        Poll::Ready(Ok(bursts.len()))
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

@@ -187,7 +187,7 @@ impl Row {
         self.cuts().next().is_some()
     }
 
-    pub(super) fn berth(&self) -> Option<Berth> {
+    pub(crate) fn berth(&self) -> Option<Berth> {
         Berth::unpack(self.berth.load(SeqCst))
     }
 

@@ -67,7 +67,7 @@ pub struct Report {
     /// The rate of epochs around each partition that healed.
     #[serde(default)]
     pub healings: Vec<Healing>,
-    /// Over epochs, the largest first-round group's size over the smallest's.
+    /// Over epochs, the largest first-level group's size over the smallest's.
     pub group_imbalance: Spread,
     /// The share of rostered, in-sync peers that found no group in time.
     pub ungrouped_share: f64,

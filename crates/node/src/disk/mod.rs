@@ -63,6 +63,7 @@ pub use old_folder::{OldFolderError, OldState, read_old_folder};
 pub(crate) use original::{Certainty, ORIGINAL_FILE};
 pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;
+pub(crate) use seal_log::SealRecords;
 pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
 pub use states::state_files;
 pub(crate) use states::{last_stored_epoch, read_state, stored_seals};

@@ -7,6 +7,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use swarmstep_protocol::UncheckedSeal;
 use tracing::warn;
@@ -42,24 +43,54 @@ pub fn keep_all_seals(folder: &Path) -> Result<(), FolderError> {
 pub fn read_seals(
     folder: &Path,
 ) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>> + use<>, u64), FolderError> {
-    let older_path = folder.join(OLDER_SEALS_FILE);
-    let older = older_path.exists().then(|| read_log(older_path.clone())).transpose()?;
-    let (newer, torn_bytes) = read_log(folder.join(SEALS_FILE))?;
-    // A log is put aside only after a whole record.
-    let damage =
-        older.as_ref().filter(|(_, torn_bytes)| *torn_bytes > 0).map(|_| Err(FolderError::Damaged(older_path)));
-    Ok((older.into_iter().flat_map(|(seals, _)| seals).chain(damage).chain(newer), torn_bytes))
-}
-
-fn read_log(path: PathBuf) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>>, u64), FolderError> {
-    let mut file = File::open(&path).map_err(FolderError::at(&path))?;
-    let (records, torn_bytes) = whole_records(&mut file).map_err(FolderError::at(&path))?;
-    let seals = records.into_iter().flat_map(move |record| match read_record(&mut file, &record) {
-        Ok(Some(seals)) => seals.into_iter().map(Ok).collect(),
-        Ok(None) => vec![Err(FolderError::Damaged(path.clone()))],
-        Err(error) => vec![Err(FolderError::at(&path)(error))],
+    let records = SealRecords::open(folder)?;
+    let torn_bytes = records.torn_bytes;
+    let seals = (0..records.count()).flat_map(move |index| match records.read(index) {
+        Ok(seals) => seals.into_iter().map(Ok).collect(),
+        Err(error) => vec![Err(error)],
     });
     Ok((seals, torn_bytes))
+}
+
+/// The records of a folder's logs as they were when it was opened, to be read in any order and by several threads.
+#[derive(Debug, Default)]
+pub(crate) struct SealRecords {
+    logs: Vec<(PathBuf, Mutex<File>)>,
+    /// Each record's log, and its body's place in that.
+    places: Vec<(usize, Range<u64>)>,
+    pub torn_bytes: u64,
+}
+
+impl SealRecords {
+    pub fn open(folder: &Path) -> Result<Self, FolderError> {
+        let (mut all, older) = (Self::default(), Some(folder.join(OLDER_SEALS_FILE)).filter(|path| path.exists()));
+        for (log, path) in older.into_iter().chain([folder.join(SEALS_FILE)]).enumerate() {
+            // A log is put aside only after a whole record, so its torn end is given as a record that will not verify.
+            all.places.extend((all.torn_bytes > 0).then_some((0, 0..0)));
+            let mut file = File::open(&path).map_err(FolderError::at(&path))?;
+            let (records, torn_bytes) = whole_records(&mut file).map_err(FolderError::at(&path))?;
+            all.places.extend(records.into_iter().map(|record| (log, record)));
+            all.logs.push((path, Mutex::new(file)));
+            all.torn_bytes = torn_bytes;
+        }
+        Ok(all)
+    }
+
+    pub fn count(&self) -> usize {
+        self.places.len()
+    }
+
+    pub fn read(&self, index: usize) -> Result<Vec<UncheckedSeal>, FolderError> {
+        let (log, record) = &self.places[index];
+        let (path, file) = &self.logs[*log];
+        let body = read_body(&mut *file.lock().expect("no reader panics"), record).map_err(FolderError::at(path))?;
+        decode(&body).ok_or_else(|| self.damage(index))
+    }
+
+    /// The error for a record that is not as it was written.
+    pub fn damage(&self, index: usize) -> FolderError {
+        FolderError::Damaged(self.logs[self.places[index].0].0.clone())
+    }
 }
 
 impl SealLog {
@@ -189,10 +220,17 @@ fn next_record(file: &mut File, within: Range<u64>) -> io::Result<Option<Range<u
 }
 
 fn read_record(file: &mut (impl Read + Seek), record: &Range<u64>) -> io::Result<Option<Vec<UncheckedSeal>>> {
+    read_body(file, record).map(|body| decode(&body))
+}
+
+fn read_body(file: &mut (impl Read + Seek), record: &Range<u64>) -> io::Result<Vec<u8>> {
     let mut body = vec![0; (record.end - record.start) as usize];
     file.seek(SeekFrom::Start(record.start))?;
-    file.read_exact(&mut body)?;
-    Ok(file::verified(&body).map(|only| vec![only]).or_else(|| several(&body)))
+    file.read_exact(&mut body).map(|()| body)
+}
+
+fn decode(body: &[u8]) -> Option<Vec<UncheckedSeal>> {
+    file::verified(body).map(|only| vec![only]).or_else(|| several(body))
 }
 
 fn several(mut body: &[u8]) -> Option<Vec<UncheckedSeal>> {

@@ -1,5 +1,6 @@
 //! Shares out work on a large model's chunks among a few cores.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::thread;
@@ -10,6 +11,9 @@ use swarmstep_tensor::Model;
 const MAX_THREADS: usize = 4;
 /// One core gets through fewer parameters than this in a few hundredths of a second.
 const PARAMETERS_PER_THREAD: u64 = 16 << 20;
+/// On a core that it shares with the network's thread, or with a trainer's, such work still gets a quarter.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 5;
 
 /// The most threads that work on this model's chunks at once.
 pub fn threads_for(model: &Model) -> usize {
@@ -30,11 +34,23 @@ pub(super) fn threads_here(model: &Model) -> usize {
     threads_for(model).min(thread::available_parallelism().map_or(1, usize::from))
 }
 
+/// Lets the network's thread go ahead of this one and of those that it starts, where they could take all cores from it.
+/// A peer that reads its packets late looks like one with a slow link. Only on Linux is `nice` a thread's own.
+pub(super) fn yield_to_network(threads: usize) {
+    thread_local!(static HAS_YIELDED: Cell<bool> = const { Cell::new(false) });
+    if threads > 1 && !HAS_YIELDED.replace(true) {
+        // If it is refused, the threads are only equals.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(NICENESS);
+    }
+}
+
 fn map_on<T, U: Send>(
     threads: usize,
     items: impl IntoIterator<Item = T, IntoIter: Send>,
     work: impl Fn(u32, T) -> U + Sync,
 ) -> Vec<U> {
+    yield_to_network(threads);
     let (queue, results) = (Mutex::new((0..).zip(items).fuse()), Mutex::new(BTreeMap::new()));
     // A panic reaches the caller when the scope ends.
     let next = || queue.lock().ok()?.next();

@@ -66,7 +66,9 @@ pub(super) struct Pool(ThreadPool);
 
 impl Pool {
     pub(super) fn start(model: &Model) -> io::Result<Self> {
-        let builder = ThreadPoolBuilder::new().num_threads(cores::threads_here(model));
+        let threads = cores::threads_here(model);
+        let builder =
+            ThreadPoolBuilder::new().num_threads(threads).start_handler(move |_| cores::yield_to_network(threads));
         builder.thread_name(|_| "optimizer".into()).build().map(Self).map_err(io::Error::other)
     }
 

@@ -16,9 +16,9 @@ use super::budget::{Ack, Budget, HEAVY_LOSS};
 
 /// The budget knows the uplink already, so a new connection need not begin with TCP's ten packets.
 const FIRST_WINDOW_BYTES: u64 = 128 << 10;
-/// Only every second packet is acknowledged at once.
+/// No window is smaller, as in TCP.
 const LEAST_PACKETS: u64 = 2;
-/// A packet that is not soon followed by another waits 25 ms for its acknowledgement, which would look like a queue.
+/// A packet that is not soon followed by others waits for its acknowledgement, which would look like a queue.
 /// An idle connection has twice this pace. It saves up 10 ms of that, so thirty that begin together send no great burst.
 const LEAST_PACKETS_PER_S: u64 = 100;
 /// Packets go one by one until the handshake is surely over. noq cuts a batch's packets to the size of its first, and

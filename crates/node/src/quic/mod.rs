@@ -6,6 +6,7 @@
 //! idle, since the kernel closes it for a process that is killed, and nothing does that for QUIC. Only a [`Punch`] does
 //! without TCP.
 
+mod acknowledgements;
 mod budget;
 mod connection;
 mod controller;
@@ -162,7 +163,6 @@ fn identify(connection: &noq::Connection) -> io::Result<(PeerId, PeerKey)> {
 }
 
 fn transport_config() -> TransportConfig {
-    // Fewer acknowledgements would save processor time, but asking for them can make noq panic: see journal/quic.md.
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams((MAX_STREAMS as u32).into())
@@ -171,6 +171,7 @@ fn transport_config() -> TransportConfig {
         .stream_receive_window(STREAM_WINDOW_BYTES.into())
         .receive_window(STRANGERS_WINDOW_BYTES.into())
         .send_window(WINDOW_BYTES.into())
+        .ack_frequency_config(Some(acknowledgements::frequency()))
         .initial_rtt(FIRST_ROUND_TRIP)
         .keep_alive_interval(Some(KEEP_ALIVE_EVERY))
         // The sessions time silence, and do not hold this peer's own sleep against others.

@@ -4,14 +4,11 @@
 //! a peer that was frozen has ticked again.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use swarmstep_protocol::{AnchorBody, Assurance, Checkpoint, Epoch, Rank, Seal};
+use swarmstep_protocol::{AnchorBody, Assurance, Checkpoint, Epoch, FROZEN, Rank, Seal};
 
 use crate::clock::Moment;
 
-/// A peer ticks four times a second. One that has not for this long was frozen, and the swarm may have left it behind.
-const FROZEN: Duration = Duration::from_secs(2);
 /// A user whose epoch is older than so many saved checkpoints is told of none.
 const MAX_SAVED: usize = 1024;
 
@@ -85,6 +82,7 @@ impl Backing {
     }
 }
 
+/// A peer ticks four times a second. One that has not for so long was frozen, and the swarm may have left it behind.
 fn is_old(at: Moment, now: Moment) -> bool {
     now.since(at) > FROZEN
 }

@@ -25,7 +25,6 @@ const MAX_SHARES: usize = 20_000;
 /// Beyond so many contributors, those who gave least are forgotten.
 const MAX_CONTRIBUTORS: usize = 20_000;
 const SHOWN_CONTRIBUTORS: usize = 50;
-const MAX_CHECKPOINTS: usize = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -146,12 +145,12 @@ impl Ledger {
     }
 
     /// Takes the newest saved checkpoint. Only the organiser's order makes that an older one, or none.
-    /// Of the earlier ones it keeps those that are known to lead to the newest anchor's floor.
+    /// Of the earlier ones it keeps those that the newest anchor names, since holders delete the others.
     pub(super) fn save(&mut self, saved: Option<Checkpoint>, anchor: &AnchorBody) {
-        self.checkpoints.retain(|(known, _)| Some(*known) <= saved && anchor.has_passed(known.rank) == Some(true));
+        let is_past = |known: &Checkpoint| anchor.past.iter().any(|past| past.seal == known.rank.seal);
+        self.checkpoints.retain(|(known, _)| Some(*known) == saved || Some(*known) < saved && is_past(known));
         if let Some(saved) = saved.filter(|&saved| self.saved() != Some(saved)) {
             self.checkpoints.push_back((saved, HOLDERS_TO_SAVE as u32));
-            self.checkpoints.drain(..self.checkpoints.len().saturating_sub(MAX_CHECKPOINTS));
         }
     }
 

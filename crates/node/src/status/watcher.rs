@@ -92,8 +92,6 @@ pub(crate) struct Watcher {
     me: PeerKey,
     charter: Arc<Charter>,
     contribution_bytes: u64,
-    /// On average over a state, whose last chunks are short.
-    chunk_bytes: u64,
     board: Arc<Board>,
     /// For the names of the volunteers.
     admission: Arc<Admission>,
@@ -113,7 +111,7 @@ pub(crate) struct Watcher {
     waits: Waits,
     judge: Option<Judge>,
     /// The most that the present download has lacked, so that its bar does not empty when a part of it is finished.
-    download_chunks: u64,
+    download_bytes: u64,
     /// The warning of the last branch that it gave up, and when that was.
     discard: Option<(Time, Warning)>,
     /// The era and the head's updates in the anchor that it started with, until it has caught up. Then, if it has fewer
@@ -143,8 +141,6 @@ impl Watcher {
             me,
             charter: charter.clone(),
             contribution_bytes: charter.bytes(Stage::Contribution),
-            chunk_bytes: charter.model.state_values() * size_of::<f32>() as u64
-                / u64::from(charter.model.state_chunks()),
             board,
             admission,
             present: Present { trains: settings.trains, ..Present::default() },
@@ -158,7 +154,7 @@ impl Watcher {
             outliers: Outliers::default(),
             stalls: Stalls::new(charter.checkpoint_every),
             judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.bytes(Stage::Update))),
-            download_chunks: 0,
+            download_bytes: 0,
             discard: None,
             reached: None,
             went_back: None,
@@ -291,13 +287,10 @@ impl Watcher {
 
     fn describe(&mut self, now: Time, peer: &Snapshot, voters: &Voters) {
         let phase = phase(peer, self.settings.trains, self.present.waits_for.is_some());
-        let lacking = peer.download.chunks - peer.download.verified_chunks;
-        self.download_chunks =
-            if phase == Phase::CatchingUp { self.download_chunks.max(peer.download.chunks) } else { 0 };
-        let catch_up = (phase == Phase::CatchingUp).then(|| CatchUp {
-            done_bytes: (self.download_chunks - lacking) * self.chunk_bytes,
-            total_bytes: self.download_chunks * self.chunk_bytes,
-        });
+        let lacking = peer.download.bytes - peer.download.verified_bytes;
+        self.download_bytes = if phase == Phase::CatchingUp { self.download_bytes.max(peer.download.bytes) } else { 0 };
+        let catch_up = (phase == Phase::CatchingUp)
+            .then(|| CatchUp { done_bytes: self.download_bytes - lacking, total_bytes: self.download_bytes });
         let progress = peer.round.and_then(|round| round.due_in).map(|due_in| {
             let whole = self.rhythm.elapsed(now) + due_in;
             let fraction = if due_in.is_zero() { 1.0 } else { 1.0 - due_in.div_duration_f64(whole) };
@@ -467,7 +460,7 @@ fn phase(peer: &Snapshot, trains: bool, waits: bool) -> Phase {
     match peer.round {
         _ if peer.leaving => Phase::Leaving,
         _ if waits => Phase::Waiting,
-        None if peer.download.verified_chunks == 0 || !doing(Activity::CatchingUp) => Phase::Searching,
+        None if peer.download.verified_bytes == 0 || !doing(Activity::CatchingUp) => Phase::Searching,
         _ if doing(Activity::CatchingUp) => Phase::CatchingUp,
         Some(round) if !round.seated => Phase::Guest,
         _ if peer.is_held_back => Phase::Searching,

@@ -24,7 +24,7 @@ use self::error::{Mistake, checked};
 use self::job::JobTable;
 pub use self::job::{JobPreparer, prepare_jobs_with};
 use self::settings::{Group, OptimizerTable, ScheduleTable, VolunteersTable};
-use crate::{Volunteers, checkpoint_interval, codec_for};
+use crate::{Volunteers, checkpoint_interval, codec_for, codec_for_pretrained};
 
 pub(crate) const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
 /// Sound training stays orders of magnitude below this, and a gradient that is still scaled for float16 does not.
@@ -168,7 +168,8 @@ impl Recipe {
             false => lay_out((trained.clone(), groups)),
         };
         // The codec follows from the model's size, and Muon's lookahead from the codec.
-        let codec = codec.unwrap_or_else(|| codec_for(&model));
+        let choose = if file.job.contains_key("model") { codec_for_pretrained } else { codec_for };
+        let codec = codec.unwrap_or_else(|| choose(&model));
         if file.optimizer.is_muon() {
             model = with_muon(Feedback::suited_to(staleness.epochs(), codec.format(Stage::Update)))?;
         }

@@ -1,4 +1,4 @@
-//! A peer's entry under the swarm's key, which it has as a group's proposer, a second-round owner or a decider.
+//! A peer's entry under the swarm's key, which it has as a group's proposer, a second-level owner or a decider.
 
 use std::time::Duration;
 

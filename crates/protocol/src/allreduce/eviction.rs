@@ -21,9 +21,9 @@ const EVICTION_GAP: Duration = ms(1000);
 /// An owner must seem slow for as long as the median one takes to send this many chunks, less [`DOUBT_WAIVED`]. A slow
 /// swarm's speeds are read from a handful of chunks, and it pays the most for a wrong replacement.
 const DOUBT_CHUNKS: u64 = 24;
-/// Or one part in so many of a contribution, where owners step a large model. A sound owner there falls seconds behind
+/// The least doubt where owners step a large model. A sound owner there falls seconds behind
 /// while it sums and takes the last uploads at once, and to replace it costs more (journal/real-400m.md).
-const DOUBT_CONTRIBUTION_PARTS: u64 = 3;
+const HEAVY_DOUBT: Duration = ms(3000);
 /// For a small model this leaves no doubt at all where most have 35 Mbit/s.
 const DOUBT_WAIVED: Duration = ms(1500);
 const MAX_DOUBT: Duration = ms(8000);
@@ -98,14 +98,17 @@ impl Eviction {
         }
     }
 
-    /// Bars the `candidates` whose uplinks have fallen far more than the others' from the best that was noted.
+    /// Bars the `candidates` whose uplinks have fallen far more than the others' from the best that was noted. One that
+    /// is still faster than the median would be done before its chunks could be sent again.
     pub fn bar_collapsed(&mut self, cx: &Context, candidates: &Candidates, staff: &Candidates) {
         let speed = |uplink: BytesPerSecond| f64::from(uplink.0.max(1));
         let share = |&(seat, uplink): &(Seat, _)| (speed(uplink) / speed(self.best[&seat]), seat);
         let mut shares: Vec<(f64, Seat)> = candidates.iter().map(share).collect();
         shares.sort_by(|a, b| a.0.total_cmp(&b.0));
         let Some(&(usual, _)) = shares.get(shares.len() / 2) else { return };
-        shares.retain(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
+        let is_slow =
+            |seat| candidates.iter().any(|&(other, uplink)| other == seat && Some(uplink) <= median_uplink(candidates));
+        shares.retain(|&(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(&seat) && is_slow(seat));
         let suspects: Vec<Seat> = shares.into_iter().map(|(_, seat)| seat).collect();
         // Where links falter one after another, the cause is shared.
         let room = candidates.len().div_ceil(3).saturating_sub(self.barred.len());
@@ -123,15 +126,18 @@ impl Eviction {
 
     /// How long an owner must seem slow, where the chunks are dealt among `staff`.
     fn doubt(&self, cx: &Context, staff: &Candidates) -> Duration {
-        let mut uplinks: Vec<_> = staff.iter().map(|(_, uplink)| *uplink).filter(|uplink| uplink.0 > 0).collect();
-        uplinks.sort_unstable();
         let bytes = DOUBT_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution);
-        let is_heavy = cx.one_state && cx.charter.model.steps_at_owners();
-        let bytes =
-            bytes.max(if is_heavy { cx.charter.bytes(Stage::Contribution) / DOUBT_CONTRIBUTION_PARTS } else { 0 });
-        let time = uplinks.get(uplinks.len() / 2).map(|median| median.time_for(bytes)).unwrap_or_default();
+        let least = if cx.one_state && cx.charter.model.steps_at_owners() { HEAVY_DOUBT } else { Duration::ZERO };
+        let time = median_uplink(staff).map(|median| median.time_for(bytes)).unwrap_or_default();
         // Some owner is always the slowest, and each one less leaves fewer connections to carry the same bytes.
         let thinned = 2 * self.barred.len() >= staff.len();
-        time.saturating_sub(DOUBT_WAIVED).min(MAX_DOUBT) * if thinned { 3 } else { 1 }
+        time.saturating_sub(DOUBT_WAIVED).clamp(least, MAX_DOUBT) * if thinned { 3 } else { 1 }
     }
+}
+
+/// The median of the uplinks that have been measured.
+fn median_uplink(candidates: &Candidates) -> Option<BytesPerSecond> {
+    let mut uplinks = Vec::from_iter(candidates.iter().map(|(_, uplink)| *uplink).filter(|uplink| uplink.0 > 0));
+    uplinks.sort_unstable();
+    uplinks.get(uplinks.len() / 2).copied()
 }

@@ -44,6 +44,8 @@ struct Lane {
     unacknowledged: usize,
     /// When the owner last kept a part, or was first sent one.
     moved_at: Option<Time>,
+    /// When it kept each part, back to [`LAGGING`] before the last.
+    kept_at: VecDeque<Time>,
     rests_until: Time,
 }
 
@@ -110,7 +112,7 @@ impl Feeder {
 
     fn requeue(&mut self, now: Time) {
         let Some(layout) = &self.layout else { return };
-        let before = std::mem::take(&mut self.lanes);
+        let mut before = std::mem::take(&mut self.lanes);
         self.began = None;
         for input in &self.inputs {
             for (&index, outgoing) in &input.chunks {
@@ -120,6 +122,7 @@ impl Feeder {
                     length: 0,
                     unacknowledged: 0,
                     moved_at: before.get(&owner).filter(|lane| lane.left() > 0).and_then(|lane| lane.moved_at),
+                    kept_at: before.get_mut(&owner).map(|lane| std::mem::take(&mut lane.kept_at)).unwrap_or_default(),
                     rests_until: before.get(&owner).map_or(now, |lane| lane.rests_until),
                 });
                 match outgoing.sent {
@@ -169,7 +172,7 @@ impl Feeder {
         let Some(lane) = self.lanes.get_mut(&from).filter(|_| owns) else { return };
         lane.unacknowledged -= 1;
         if kept {
-            lane.moved_at = Some(cx.now);
+            lane.on_kept(cx.now);
         } else {
             lane.queue.push_front((part.input, part.index));
             lane.rests_until = cx.now + RETRY;
@@ -218,7 +221,7 @@ impl Feeder {
         Some((began, (moved_at - began).div_f64(median.share_done(0)), until))
     }
 
-    /// The owners that take nothing, or far too little.
+    /// The owners that take nothing, or so little that to replace them would be quicker.
     pub fn stuck(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Vec<Seat> {
         let slack = uplink.slack(self.part_bytes(cx));
         let allowed = LAGGING + slack;
@@ -228,6 +231,10 @@ impl Feeder {
                 until - began > whole.mul_f64(lane.share_done(1)) + allowed + held_up
             })
         };
+        // Every sender would send the whole lane again, and the round waits for the typical one.
+        let typical =
+            if self.level == Level::Group && plan.median_uplink.0 > 0 { plan.median_uplink } else { uplink.speed() };
+        let time_to_replace = |lane: &Lane| LAGGING + typical.time_for(lane.length as u64 * self.part_bytes(cx));
         let sound = uplink.is_sound(cx);
         let patience = if sound { SILENCE } else { 3 * SILENCE } + slack;
         let stuck = |seat: Seat, lane: &Lane| {
@@ -237,6 +244,7 @@ impl Feeder {
                     && lane.left() > 0
                     && uplink.load_on(cx, plan.contact(seat).id).is_none()
                     && lagging(lane, held_up)
+                    && lane.outlasts(cx.now, time_to_replace(lane))
         };
         self.lanes.iter().filter(|(seat, lane)| stuck(**seat, lane)).map(|(&seat, _)| seat).collect()
     }
@@ -245,6 +253,18 @@ impl Feeder {
 impl Lane {
     fn left(&self) -> usize {
         self.queue.len() + self.unacknowledged
+    }
+
+    fn on_kept(&mut self, now: Time) {
+        self.moved_at = Some(now);
+        self.kept_at.drain(..self.kept_at.partition_point(|&at| now - at > LAGGING));
+        self.kept_at.push_back(now);
+    }
+
+    /// Whether the rest would take longer than `time`, at the pace at which the owner now keeps parts.
+    fn outlasts(&self, now: Time, time: Duration) -> bool {
+        let lately = self.kept_at.iter().filter(|&&at| now - at <= LAGGING).count();
+        LAGGING * self.left() as u32 > time.saturating_mul(lately as u32)
     }
 
     /// The share of its parts that would be done with `more` of them.
@@ -256,5 +276,25 @@ impl Lane {
     fn stalled_for(&self, cx: &Context) -> Duration {
         let waiting = self.unacknowledged > 0 || self.left() > 0 && self.rests_until + RETRY >= cx.now;
         self.moved_at.filter(|_| waiting).map(|at| cx.since(at)).unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether so many parts outlast 3 s, where the owner has kept 100 a second for 10 s, and then `per_s` for 2 s.
+    fn outlasts(left: usize, per_s: u64) -> bool {
+        let (queue, kept_at, moved_at, rests_until) = Default::default();
+        let mut lane = Lane { queue, length: 2000, unacknowledged: left, moved_at, kept_at, rests_until };
+        (0..1000).for_each(|part| lane.on_kept(Time(ms(10 * part))));
+        (0..2 * per_s).for_each(|part| lane.on_kept(Time(ms(10_000 + 1000 * part / per_s))));
+        lane.outlasts(Time(ms(12_000)), ms(3000))
+    }
+
+    #[test]
+    fn an_owner_that_has_slowed_is_worth_replacing_only_if_the_rest_would_take_long_at_its_new_pace() {
+        assert_eq!([outlasts(20, 10), outlasts(200, 100)], [false; 2]);
+        assert_eq!([outlasts(20, 2), outlasts(200, 10), outlasts(1, 0)], [true; 3]);
     }
 }

@@ -106,6 +106,8 @@ pub(crate) struct GroupLeader {
     /// For the named set, with its stamp.
     receipt: Option<(Hash, Receipt)>,
     named_at: Time,
+    /// See [`Word::head_start`].
+    head_start: Duration,
 }
 
 impl GroupLeader {
@@ -124,6 +126,7 @@ impl GroupLeader {
             excluded: Vec::new(),
             receipt: None,
             named_at: cx.now,
+            head_start: Duration::ZERO,
         }
     }
 
@@ -227,6 +230,7 @@ impl GroupLeader {
             }
         };
         self.reducer.set_churn(word.dropouts.churn, kept.max(few));
+        self.head_start = word.head_start;
         self.await_uploads(cx, word);
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
@@ -513,7 +517,8 @@ impl GroupLeader {
         for (_, (contributor, contribution)) in under_way {
             let sending = |entry: &&Entry| entry.check_in.entry.offered.contains(contribution);
             let Some(entry) = self.entries.get(contributor).filter(sending) else { continue };
-            first.push((entry.upload_left(cx), contribution.samples()));
+            // An upload counts from when it may be named, so the last to cut stop once enough is under way.
+            first.push((entry.upload_left(cx).saturating_sub(self.head_start), contribution.samples()));
         }
         let mut next = Vec::new();
         for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {

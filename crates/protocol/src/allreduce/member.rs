@@ -126,6 +126,7 @@ impl Member {
             || self.contributions.feed(cx, plan, uplink)
     }
 
+    /// Queues the offered contributions for their owners, sums its own chunks, and checks in with the group's leader.
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, seat: Option<Seat>, status: &Status, lag: Option<Lag>) {
         let offers = if seat.is_some() { status.offers } else { &[] };
         for offer in offers {

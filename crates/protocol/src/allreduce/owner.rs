@@ -203,6 +203,7 @@ impl Owner {
         let mut left = self.slice.iter().enumerate().filter(|(_, index)| !summed.contains_key(index)).peekable();
         if left.peek().is_none() {
             self.sign(cx, id, amount, self.slice.iter().map(|index| (*index, summed[index].clone())).collect());
+            // This puts the new voucher into its next check-in.
             self.is_due();
             return;
         }

@@ -17,8 +17,8 @@ use crate::types::timing::{HEARTBEAT, SILENCE};
 use crate::wire::action::Action;
 use crate::wire::message::Message;
 
-/// Nobody punches while the dialable uplinks can give everybody an update in less than this.
-const WORTHWHILE: Duration = HEARTBEAT;
+/// Nobody punches while the dialable uplinks can give everybody more updates a second than this. Round trips then take longer.
+const AMPLE_UPDATES_PER_S: u64 = 4;
 /// An attempt also fails if its introducer is too busy, and one missing pair costs a group a hub. So the waits only double.
 const FIRST_RETRY: Duration = ms(2000);
 const LONGEST_RETRY: Duration = ms(1_024_000);
@@ -147,7 +147,7 @@ impl Pair {
 /// The nominees that this peer tests. A hub must also call on its dialable mates, who cannot call on it.
 fn wanted(cx: &Context, plan: &Plan) -> Vec<Seat> {
     let seats = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().copied();
-    let is_worthwhile = plan.spreading_time(cx.charter.bytes(Stage::Update)) >= WORTHWHILE;
+    let is_worthwhile = plan.spreading_time(AMPLE_UPDATES_PER_S * cx.charter.bytes(Stage::Update)) >= ms(1000);
     if cx.me.address.is_some() || !(is_worthwhile || seats.clone().any(|seat| plan.is_hub(seat))) {
         return Vec::new();
     }

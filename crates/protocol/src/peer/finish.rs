@@ -31,6 +31,8 @@ pub(super) struct Finishing {
 }
 
 impl Peer {
+    /// Decides whether the run is over for this peer: its state is the last, and a quorum has anchored it. In a run that is
+    /// closed, or has `go_on_alone`, it waits for that quorum only as long as for the saving.
     pub(super) fn look_for_finish(&mut self) {
         let (cx, tip) = (&self.cx, self.replica.tip());
         if tip.halt() < Some(Halt::Ended) || self.replica.shown().is_none_or(|held| held.seal.hash() != tip.hash()) {

@@ -44,7 +44,7 @@ use crate::storage::Checkpoints;
 use crate::training::formats::{self, Situation};
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
-use crate::types::ids::{Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
+use crate::types::ids::{BytesPerSecond, Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::roster::{PeerInfo, Started};
@@ -320,10 +320,11 @@ impl Peer {
         let cx = &self.cx;
         let mark = self.replica.mark.epoch();
         let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { self.anchoring.working_file(cx) };
-        let started = Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark), file };
+        let started =
+            Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark, self.replica.tip()), file };
         PeerInfo {
             contact: cx.me,
-            uplink: self.uplink.promised(cx),
+            uplink: self.promised_uplink(),
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
             disk_failed: self.checkpoints.has_disk_failed(cx)
                 || self.checkpoints.has_unreadable_file()
@@ -331,6 +332,21 @@ impl Peer {
             invitation: cx.invitation,
             wakes: cx.wakes,
             started: self.replica.is_held_back.then_some(started),
+        }
+    }
+
+    /// The speed by which it is given roles and work.
+    fn promised_uplink(&self) -> BytesPerSecond {
+        let turnout = self.turnout();
+        let has_roles_from_before = |at: Time| {
+            turnout.is_some_and(|it| it.lively) && self.round.as_ref().is_some_and(|round| round.entered_at <= at)
+        };
+        match self.life {
+            // A new round that gave it a role would soon have to begin again.
+            Life::Resigning { until } if !has_roles_from_before(until - RESIGNING_LIMIT) => self.uplink.belittled(),
+            // Chunks that are on their way to a dead round's owners say nothing of this link.
+            _ if turnout.is_none() && !self.cx.stutter.is_on() => self.uplink.advertised(),
+            _ => self.uplink.promised(&self.cx),
         }
     }
 
@@ -445,7 +461,7 @@ impl Peer {
         };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
         let may_train = mark.epoch() <= epoch && round.may_close(&self.cx);
-        let (outlook, upload) = (round.outlook_for_cut(self.cx.now), |format| self.upload_time(round, Some(format)));
+        let (outlook, upload) = (round.outlook_for_cut(&self.cx), |format| self.upload_time(round, Some(format)));
         let format = self.planned_format(round).map(|it| formats::for_now(&self.cx.charter, it, outlook, upload));
         let task = Task {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
@@ -573,10 +589,12 @@ impl Peer {
 
     /// Sends a chunk only to time it, to the least busy of this peer's mates.
     fn send_filler(&mut self) -> Option<()> {
-        // The guest of a lone peer needs its speed too, to tell which of the two links is the slow one.
-        let needs_speed = |round: &Round| round.seat.is_some() || round.plan.roster.0.len() == 1;
+        // The guest of a lone peer needs its speed too, to tell which of the two links is the slow one. And a large
+        // state goes first to those who can pass it on.
+        let needs_speed = |round: &Round| round.seat.is_some() || round.plan.roster.0.len() == 1 || self.cx.one_state;
         let round = self.round.as_ref().filter(|round| needs_speed(round) && self.uplink.wants_filler(&self.cx))?;
-        let chunk = self.replica.offered()?.state.first()?.clone();
+        let downloaded = || (round.seat.is_none() && self.cx.one_state).then(|| self.exchange.any_state_chunk())?;
+        let chunk = self.replica.offered().map_or_else(downloaded, |held| held.state.first())?.clone();
         let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id) && !self.cx.detours.lead_to(mate.id));
         let heard = heard.filter(|mate| self.uplink.is_open_to(&self.cx, mate.id));
         let loads = heard.filter_map(|mate| Some((self.uplink.load_on(&self.cx, mate.id)?, *mate)));

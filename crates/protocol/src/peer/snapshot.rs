@@ -147,7 +147,7 @@ impl Peer {
             cannot_mark: self.replica.mark.is_failing(&self.cx)
                 || !self.replica.has_announced() && self.anchoring.working_file(&self.cx).is_none(),
             round,
-            download: self.exchange.download(self.cx.now),
+            download: self.exchange.download(&self.cx),
             address: self.cx.me.address,
             uplink: self.uplink.speed(),
             refusals: self.training.refusals(),

@@ -27,9 +27,10 @@ const ASSUMED_UPLINK: BytesPerSecond = BytesPerSecond(1_000_000);
 const BULKY_BYTES: u64 = 256 << 10;
 const CHARITY: BytesPerSecond = BytesPerSecond(25_000);
 const CHARITY_AHEAD: Duration = ms(60_000);
-/// How many rounds on seals that it may come back to a peer remembers having been in.
+/// A peer remembers this many of the rounds that it has entered, so that it takes no seat in one twice.
 const MAX_ENTERED: usize = 1024;
 
+/// What a peer remembers across rounds: which it has entered, and how much uplink it has spent on others' papers.
 #[derive(Default)]
 pub(super) struct Desk {
     /// When this peer last asked for papers, and whom.

@@ -178,6 +178,7 @@ impl Replica {
         (self.lag() != Some(0) || self.mark.is_writing() && self.shown().is_none()).then(|| cx.since(self.current_at))
     }
 
+    /// Whether it has caught up: its state is that of the newest seal that it knows, or of the one before (promise 7).
     pub fn is_ready(&self) -> bool {
         self.lag().is_some_and(|lag| lag <= 1)
     }
@@ -249,6 +250,7 @@ impl Replica {
         self.hold(cx, held);
     }
 
+    /// Makes this its state and logs the seals that lead to it. On a change of branch it reports the discarded epochs.
     fn hold(&mut self, cx: &mut Context, held: Held) {
         let spent = self.spent.take();
         let (seal, before) = (&held.seal, self.held.as_ref().map(|before| &before.seal).or(spent.as_ref()));
@@ -379,6 +381,7 @@ impl Replica {
         }
     }
 
+    /// Hands its state to the user, once it has caught up and the mark for that epoch is synced (promise 1).
     fn announce(&mut self, cx: &mut Context) {
         if self.is_leaving {
             return;

@@ -48,6 +48,10 @@ use crate::wire::note::{Activity, Note, Stage};
 /// silent leaders.
 const STALLED_AFTER: Duration = ms(13_000);
 
+/// A round that has shown none for this long has lost two leaders in a row, and so probably many members. Their samples must
+/// be made up for, and what is computed for the next epoch meanwhile cannot do that.
+const FORECAST_LIFE: Duration = ms(6500);
+
 /// No deadline is shorter than this.
 const LONG_ROUND: Duration = ms(100_000);
 
@@ -207,9 +211,12 @@ impl Round {
         self.member.follower.outlook.at(now)
     }
 
-    /// See [`Timetable::outlook`].
-    pub fn outlook_for_cut(&self, now: Time) -> Outlook {
-        self.timetable.outlook(now, self.outlook(now))
+    /// See [`Timetable::outlook`]. A forecast lapses after [`FORECAST_LIFE`].
+    pub fn outlook_for_cut(&self, cx: &Context) -> Outlook {
+        if cx.since(self.alive_at()) > FORECAST_LIFE + 2 * cx.longest_head_of_line(self.leaders()) {
+            return Outlook::Unknown;
+        }
+        self.timetable.outlook(cx.now, self.outlook(cx.now))
     }
 
     /// See [`timetable`].

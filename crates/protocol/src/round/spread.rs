@@ -43,7 +43,14 @@ impl Round {
         let worth =
             status.pace.map_or(0.0, |pace| f64::from(pace.batch) * 60.0 / pace.period.get().max(ms(1)).as_secs_f64());
         let worth = if urgency == Urgency::Seeding || hard_pressed { f64::MAX } else { worth };
-        Claim { urgency, worth: worth as u32, stripe: place.map(|place| (place as u32, count)), ..exchange.claim }
+        let is_weak = status.info.uplink.0 < strong;
+        Claim {
+            urgency,
+            is_weak,
+            worth: worth as u32,
+            stripe: place.map(|place| (place as u32, count)),
+            ..exchange.claim
+        }
     }
 
     fn strong_uplink(&self, id: PeerId) -> u32 {

@@ -31,7 +31,7 @@ const TICK: Duration = ms(250);
 /// News is acted on after this long, so that a burst of it costs one pass.
 const SOON: Duration = ms(4);
 /// A longer gap between two calls means that this process was frozen.
-const FROZEN: Duration = ms(1500);
+pub const FROZEN: Duration = ms(1500);
 /// A job that took longer than this allows for was held up, and says nothing of the next.
 const MAX_SLOWNESS: Duration = ms(600_000);
 /// A connection that has answered nothing for this long is closed, so that the next message dials afresh.

@@ -100,7 +100,7 @@ fn a_part_must_be_in_the_format_that_it_names_and_that_must_be_one_of_the_runs()
     };
     assert!(fits(Codec::FITTED, Stage::Contribution, Some(COARSE), COARSE));
     assert!(fits(Codec::FITTED, Stage::Contribution, Some(Format::Rot(Bits::Two)), Format::Rot(Bits::Two)));
-    assert!(!fits(Codec::Fitted { finest: COARSE }, Stage::Contribution, Some(ONE_BIT), ONE_BIT));
+    assert!(!fits(Codec::Fitted { finest: COARSE, step: Among::Sixteen }, Stage::Contribution, Some(ONE_BIT), ONE_BIT));
     assert!(!fits(Codec::FITTED, Stage::Contribution, Some(ONE_BIT), COARSE));
     assert!(!fits(Codec::FITTED, Stage::Contribution, None, ONE_BIT));
     assert!(!fits(Codec::FITTED, Stage::Contribution, Some(Format::Int8), Format::Int8));

@@ -119,6 +119,8 @@ pub(crate) struct Training {
     epoch: Epoch,
     bases: Vec<Hash>,
     running: Option<Batch>,
+    /// When the last batch ended.
+    computed_at: Time,
     /// The size of the last batch that counted, and how long it takes to get one, with those that are left out between.
     rhythm: Option<(u32, Duration)>,
     /// The time that has gone on batches since that one.
@@ -157,6 +159,7 @@ impl Training {
             epoch: Epoch(0),
             bases: Vec::new(),
             running: None,
+            computed_at: cx.now,
             rhythm: None,
             fruitless: Duration::ZERO,
             batch_spans: 0,
@@ -267,6 +270,7 @@ impl Training {
 
     pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
         let Some(batch) = self.running.take() else { return };
+        self.computed_at = cx.now;
         self.fruitless += cx.since(batch.began);
         if let Some(unsound) = computed.unsound {
             self.unsound_batches = Some(Streak::after(self.unsound_batches, unsound, cx.now));
@@ -412,7 +416,7 @@ impl Training {
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
-                let in_reach = is_in_reach(task.upload, within.get());
+                let in_reach = is_in_reach(task.upload, within.get() + task.head_start);
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
@@ -443,13 +447,13 @@ impl Training {
         // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
         let short = self.cut_samples() < cx.charter.target;
         let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
-        self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
+        let within = task.outlook.within().or_else(|| self.open_times.usual_close_in(cx.now));
+        self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(task, within));
     }
 
-    /// Whether a batch that begins now would miss this epoch, as that of a machine which does one an epoch often would.
-    fn would_end_late(&self, cx: &Context, task: &Task) -> bool {
+    /// Whether a batch that begins now would miss a close `within` so long, as that of a machine which does one an epoch often would.
+    fn would_end_late(&self, task: &Task, within: Option<Duration>) -> bool {
         let Some((_, period)) = self.rhythm.filter(|_| task.format.is_some()) else { return false };
-        let within = task.outlook.within().or_else(|| self.open_times.usual_close_in(cx.now));
         within.is_some_and(|within| !is_in_reach(task.upload, within.saturating_sub(period)) && period > SILENCE)
     }
 
@@ -463,7 +467,11 @@ impl Training {
             false if may_lead => self.epoch.next(),
             _ => return,
         };
-        if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) {
+        // A batch that would end late is better begun on the next state, if that comes soon.
+        let within = if epoch == self.epoch { task.outlook.within() } else { self.open_times.next_close_in(cx.now) };
+        let may_wait = self.rhythm.is_some_and(|(_, period)| cx.since(self.computed_at) < period);
+        let waits = may_wait && self.would_end_late(task, within);
+        if !waits && !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) {
             self.running = Some(Batch { epoch, state: root, began: cx.now });
             cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });
         }

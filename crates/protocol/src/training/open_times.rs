@@ -8,17 +8,21 @@ use crate::types::time::Time;
 #[derive(Default)]
 pub(crate) struct OpenTimes {
     opened_at: Option<Time>,
+    is_open: bool,
+    /// From the last seal but one to the last.
+    last_length: Option<Duration>,
     last: [Option<Duration>; 2],
 }
 
 impl OpenTimes {
     pub fn open(&mut self, now: Time) {
         self.close(now);
-        self.opened_at = Some(now);
+        self.last_length = self.opened_at.replace(now).map(|before| now - before);
+        self.is_open = true;
     }
 
     pub fn close(&mut self, now: Time) {
-        if let Some(opened_at) = self.opened_at.take() {
+        if let Some(opened_at) = self.opened_at.filter(|_| std::mem::take(&mut self.is_open)) {
             self.last = [Some(now - opened_at), self.last[0]];
         }
     }
@@ -30,7 +34,12 @@ impl OpenTimes {
 
     /// How long this epoch stays open if it is like the last, unless that is over.
     pub fn usual_close_in(&self, now: Time) -> Option<Duration> {
-        self.usual().checked_sub(now - self.opened_at?).filter(|left| !left.is_zero())
+        self.usual().checked_sub(now - self.opened_at?).filter(|left| self.is_open && !left.is_zero())
+    }
+
+    /// How long it is until the next epoch closes, if it and this one are like the last.
+    pub fn next_close_in(&self, now: Time) -> Option<Duration> {
+        Some(self.last_length?.saturating_sub(now - self.opened_at?) + self.usual())
     }
 }
 
@@ -49,5 +58,16 @@ mod tests {
         times.close(Time(ms(50_000)));
         times.open(Time(ms(60_000)));
         assert_eq!([61_000, 74_000].map(|at| times.usual_close_in(Time(ms(at)))), [Some(ms(13_000)), None]);
+    }
+
+    #[test]
+    fn the_next_close_comes_no_nearer_while_a_seal_is_overdue() {
+        let mut times = OpenTimes::default();
+        times.open(Time(ms(0)));
+        assert_eq!(times.next_close_in(Time(ms(1000))), None);
+        times.close(Time(ms(14_000)));
+        times.open(Time(ms(16_000)));
+        let seconds = [20_000, 32_000, 90_000].map(|at| times.next_close_in(Time(ms(at))).map(|it| it.as_secs()));
+        assert_eq!(seconds, [26, 14, 14].map(Some));
     }
 }

@@ -10,6 +10,8 @@ pub(crate) struct Claim {
     pub worth: u32,
     /// Of every so many chunks, the one that it passes on to its group: its place, and how many.
     pub stripe: Option<(u32, u32)>,
+    /// Whether its uplink is not among the strongest in its group.
+    pub is_weak: bool,
     /// Whether the next seal waits for this peer.
     pub is_lagging: bool,
 }

@@ -25,8 +25,8 @@ pub(super) struct Speedometer {
     slack_at: Time,
     /// When it last delivered at half its speed or better.
     busy_at: Option<Time>,
-    /// Whether the link has ever been seen at its limit.
-    was_full: bool,
+    /// Whether the estimate rests on more than a burst.
+    is_proven: bool,
     /// How long acknowledgements have waited behind their senders' own chunks, to come all at once.
     bunching: Delay,
 }
@@ -41,7 +41,7 @@ impl Speedometer {
     /// Starts again from a far lower speed: the link has delivered only `bytes` since `from`.
     pub fn collapse(&mut self, from: Time, now: Time, bytes: u64) {
         self.bytes_per_s = self.bytes_per_s.min(bytes as f64 / (now - from).max(ms(1)).as_secs_f64());
-        (self.advertised, self.was_full) = (self.estimate(), true);
+        (self.advertised, self.is_proven) = (self.estimate(), true);
         self.marks = VecDeque::from([(from, 0), (now, bytes)]);
     }
 
@@ -77,10 +77,15 @@ impl Speedometer {
         }
         let mut sample = (total + bytes - before) as f64 / (now - from).max(ms(1)).as_secs_f64();
         // To believe a burst would open the window to a whole gradient, behind which every message would then wait.
-        if self.was_full && now - from < SPAN / 2 && total + bytes < BURST_BYTES.min(spell_bytes) {
+        let is_past_burst = total + bytes >= BURST_BYTES.min(spell_bytes);
+        if self.is_proven && now - from < SPAN / 2 && !is_past_burst {
             sample = sample.min(self.bytes_per_s);
         }
-        self.was_full |= now - self.slack_at >= SPAN;
+        // The first burst is believed only until there is better evidence. A small model may never fill the link.
+        if !self.is_proven && is_past_burst && self.slack_at < now {
+            (self.bytes_per_s, self.is_proven) = (sample, true);
+        }
+        self.is_proven |= now - self.slack_at >= SPAN;
         // Any other sample from a spell's start is a lower bound. A later one may be high by chance, and says that the
         // link has slowed only if the link was kept full.
         if sample > self.bytes_per_s * if before == 0 { 1.0 } else { 1.25 } {

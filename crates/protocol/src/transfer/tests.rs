@@ -67,6 +67,21 @@ fn a_slow_links_burst_after_a_rest_is_not_taken_for_speed_but_its_recovery_is() 
 }
 
 #[test]
+fn the_first_burst_is_forgotten_though_the_link_is_never_full_for_long() {
+    // A token bucket of 128 kB on a link of 1.6 MB/s, and spells of two thirds of a second.
+    let mut link = Link(Speedometer::default(), Time::default());
+    for _ in 0..3 {
+        link.1 = link.1 + ms(5000);
+        link.0.restart(link.1);
+        for chunk in 0..16 {
+            link.1 = link.1 + ms(if chunk < 2 { 1 } else { 40 });
+            link.0.delivered(link.1, 64_000, SPELL_BYTES);
+        }
+        assert!((1_500_000..2_400_000).contains(&link.0.advertised().0), "{:?}", link.0.advertised());
+    }
+}
+
+#[test]
 fn having_little_to_send_is_not_taken_for_a_slow_link() {
     let mut link = Link::busy_at(1_000_000);
     link.carry(10_000, true);
@@ -123,6 +138,19 @@ fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_no
     assert!(!uplink.is_sound(&cx) && uplink.promised(&cx).0 < before.0 / 10);
     assert_eq!(uplink.unclog(&cx).len(), 4);
     assert!(uplink.speed().0 < before.0 / 10);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 57")]
+fn frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_through() {
+    let (mut cx, mut uplink, _) = sending_to(4, Uplink::send);
+    uplink.send(&mut cx, peer(5).into(), Label::Filler, chunks(1.0).remove(0));
+    cx.set_time(cx.now + ms(10));
+    assert!(uplink.acknowledged(&mut cx, peer(5), Ticket(6)).is_some());
+    for _ in 0..20 {
+        cx.set_time(cx.now + ms(250));
+    }
+    assert!(uplink.is_sound(&cx) && uplink.promised(&cx) == uplink.advertised(), "known issue LATE 57");
 }
 
 #[test]

@@ -106,7 +106,12 @@ impl Uplink {
     /// while this process barely runs.
     pub fn promised(&self, cx: &Context) -> BytesPerSecond {
         let is_impaired = cx.stutter.is_on() || self.is_choked(cx, |flight| flight.telling);
-        BytesPerSecond(self.advertised().0 / if is_impaired { CHOKED } else { 1 })
+        if is_impaired { self.belittled() } else { self.advertised() }
+    }
+
+    /// A speed at which this peer is given little work or none.
+    pub fn belittled(&self) -> BytesPerSecond {
+        BytesPerSecond(self.advertised().0 / CHOKED)
     }
 
     /// Whether nothing is getting through, going by the chunks that count as `evidence`.
@@ -135,11 +140,13 @@ impl Uplink {
             && self.slowed_at.is_none_or(|at| cx.now - at > RECOVERY)
     }
 
-    /// How many receivers have had a chunk on its way for longer than `time`.
+    /// How many receivers have had a chunk on its way for longer than `time`. One that was late already when another
+    /// chunk got through promptly is held up at its own end, as by a peer that has frozen.
     fn kept_waiting(&self, cx: &Context, time: Duration, evidence: fn(&Flight) -> bool) -> usize {
         let is_late = |peer, flight: &Flight| {
             let waited = cx.since(flight.sent);
-            evidence(flight) && waited > time && waited > time + cx.inbound_head_of_line(peer)
+            let is_receivers_fault = self.prompt_at - flight.sent > time / 2;
+            evidence(flight) && !is_receivers_fault && waited > time && waited > time + cx.inbound_head_of_line(peer)
         };
         self.flights.iter().filter(|(peer, flights)| is_late(**peer, &flights.list[0])).count()
     }
@@ -289,7 +296,6 @@ impl Uplink {
         let flights = self.flights.get_mut(&from)?;
         let flight = flights.list.remove(flights.list.iter().position(|flight| flight.ticket == ticket)?)?;
         flights.room_bytes -= flight.room_bytes;
-        let contribution_bytes = cx.charter.bytes(Stage::Contribution);
         match flights.list.front() {
             Some(next) => flights.oldest = next.sent,
             None => _ = self.flights.remove(&from),
@@ -302,7 +308,7 @@ impl Uplink {
             self.speed.interrupt();
             self.breadth.had_slack();
         } else if from != cx.me.id {
-            let (took, before) = (cx.now - flight.sent, self.advertised());
+            let (took, before, spell_bytes) = (cx.now - flight.sent, self.advertised(), measuring_bytes(cx));
             cx.acknowledged(from, took, flight.load, self.quickest.unwrap_or_default());
             // Pieces go at the pace at which they are asked for, which is no measure of this link.
             let pushed = !matches!(flight.label, Label::Piece { .. } | Label::Step { .. });
@@ -316,7 +322,7 @@ impl Uplink {
             // A chunk that had stalled since an earlier spell was not carried in this one's time.
             if flight.sent >= self.spell.0 {
                 self.speed.allow_for(cx.now, cx.inbound_head_of_line(from).min(took));
-                self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
+                self.speed.delivered(cx.now, flight.bytes, spell_bytes);
             }
             self.breadth.delivered(cx.now);
             self.note_delay(cx, from, &flight);
@@ -324,7 +330,7 @@ impl Uplink {
             if self.advertised() < before {
                 self.slowed_at = Some(cx.now);
             }
-            if pushed && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= contribution_bytes / 2) {
+            if pushed && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= spell_bytes) {
                 self.measured_at = Some(cx.now);
             }
         }
@@ -367,4 +373,10 @@ impl Uplink {
         let gap = if self.left_out { MEASURE_EVERY_LEFT_OUT } else { MEASURE_EVERY };
         self.measured_at.is_none_or(|at| cx.now - at > gap) && in_flight() < cx.charter.bytes(Stage::Contribution)
     }
+}
+
+/// A busy spell of this size measures the link: half a contribution, or one chunk of filler if that is more.
+fn measuring_bytes(cx: &Context) -> u64 {
+    let filler_bytes = size_of::<f32>() * cx.charter.model.gradient_chunk_len(0);
+    (cx.charter.bytes(Stage::Contribution) / 2).max(filler_bytes as u64)
 }

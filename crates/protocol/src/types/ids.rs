@@ -67,8 +67,16 @@ impl BytesPerSecond {
 }
 
 /// A volunteer's lasting identity: an Ed25519 public key.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerKey(pub [u8; 32]);
+
+impl std::hash::Hash for PeerKey {
+    /// The first eight bytes are enough to spread keys over a table.
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write_u64(Hash(self.0).prefix());
+    }
+}
 
 impl Ord for PeerKey {
     #[inline]

@@ -13,7 +13,7 @@ const MAX_SHARE: f64 = 1.0 / 6.0;
 /// Parts in a fitted codec are small. With this, three or four fast owners leave the slow ones little of a sum to send.
 const MAX_SHARE_OF_SMALL_PARTS: f64 = 0.22;
 /// In a larger group the same share is more bytes, so there it is at most so many even shares.
-const MAX_EVEN_SHARES: f64 = 3.0;
+const MAX_EVEN_SHARES: f64 = 2.5;
 
 /// The owner of each chunk.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The numbers of the `fitted` and `factored` codecs. journal/small-codes.md and journal/factors.md say how they were
+//! The numbers of the `fitted`, `factored` and `lean` codecs. journal/small-codes.md and journal/factors.md say how they were
 //! chosen.
 //!
 //! A run's seals and stored updates are read by these tables, so other numbers need a codec with another name.
@@ -43,7 +43,8 @@ const FACTORED: Ladder = Ladder {
     group_sum: Format::Factored(Rest::Rot(Bits::Three)),
 };
 
-pub(super) const STEP: Format = Format::OneOf(Among::Sixteen);
+pub(super) const STEP: Among = Among::Sixteen;
+pub(super) const LEAN_STEP: Among = Among::ThirtyTwo;
 
 impl Ladder {
     /// The one that has this upload.

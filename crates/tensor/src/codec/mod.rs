@@ -52,12 +52,15 @@ pub enum Codec {
         down: Bits,
     },
     /// `fitted`, or `fitted-<finest>` as in `fitted-1of8`: each contribution takes a format that fits its link. The
-    /// update is a step in a third of a bit a value, so this is only for optimizers that run at the owners.
+    /// update is a step in about a third of a bit a value, so this is only for optimizers that run at the owners.
     ///
     /// With a [factored](Format::Factored) format its name is `factored`, and group sums are factored too.
+    /// With a smaller step as well, it is `lean`.
     Fitted {
         /// The finest format that a contribution may take: 2 bits, 1 bit, or 1 of some number.
         finest: Format,
+        /// The step keeps one of so many values.
+        step: Among,
     },
 }
 
@@ -65,23 +68,27 @@ pub enum Codec {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "there is no codec `{0}`: choose f32, bf16, int8, rot<up>-<down> with 1 to 4 bits each, as in rot2-4, \
-     factored or fitted, alone or with -2bit, -1of4, -1of8, -1of16, -1of32 or -1of64"
+     lean, factored or fitted, alone or with -2bit, -1of4, -1of8, -1of16, -1of32 or -1of64"
 )]
 pub struct UnknownCodec(String);
 
 impl Codec {
     /// `fitted`, whose finest upload is 1 bit.
-    pub const FITTED: Self = Self::Fitted { finest: Format::Rot(Bits::One) };
+    pub const FITTED: Self = Self::Fitted { finest: Format::Rot(Bits::One), step: fitted::STEP };
     /// `factored`, whose finest upload is factors and 1 bit.
-    pub const FACTORED: Self = Self::Fitted { finest: Format::Factored(Rest::Rot(Bits::One)) };
+    pub const FACTORED: Self = Self::Fitted { finest: Format::Factored(Rest::Rot(Bits::One)), step: fitted::STEP };
+    /// `lean`, which is `factored` with a step that is a third smaller.
+    pub const LEAN: Self = Self::Fitted { finest: Format::Factored(Rest::Rot(Bits::One)), step: fitted::LEAN_STEP };
 
     /// Every codec there is.
     pub fn all() -> impl Iterator<Item = Self> {
         let rotating = Bits::ALL.into_iter().flat_map(|up| Bits::ALL.map(|down| Self::Rot { up, down }));
+        let factored = Ladder::all_uploads().filter(|format| matches!(format, Format::Factored(_)));
         [Self::F32, Self::Bf16, Self::Int8]
             .into_iter()
             .chain(rotating)
-            .chain(Ladder::all_uploads().map(|finest| Self::Fitted { finest }))
+            .chain(Ladder::all_uploads().map(|finest| Self::Fitted { finest, step: fitted::STEP }))
+            .chain(factored.map(|finest| Self::Fitted { finest, step: fitted::LEAN_STEP }))
     }
 
     /// The format in which chunks travel at `stage`. For contributions it is the finest of the [uploads](Self::uploads).
@@ -94,9 +101,9 @@ impl Codec {
             // Group sums are a small share of the traffic, and there are too few for their noise to average out.
             (Self::Rot { .. }, Stage::GroupSum) => Format::Rot(Bits::Four),
             (Self::Rot { down, .. }, Stage::Update) => Format::Rot(down),
-            (Self::Fitted { finest }, Stage::Contribution) => finest,
-            (Self::Fitted { finest }, Stage::GroupSum) => Ladder::of(finest).group_sum,
-            (Self::Fitted { .. }, Stage::Update) => fitted::STEP,
+            (Self::Fitted { finest, .. }, Stage::Contribution) => finest,
+            (Self::Fitted { finest, .. }, Stage::GroupSum) => Ladder::of(finest).group_sum,
+            (Self::Fitted { step, .. }, Stage::Update) => Format::OneOf(step),
         }
     }
 
@@ -148,8 +155,12 @@ impl fmt::Display for Codec {
             Self::Rot { up, down } => f.pad(&format!("rot{}-{}", up.count(), down.count())),
             &Self::FITTED => f.pad("fitted"),
             &Self::FACTORED => f.pad("factored"),
-            Self::Fitted { finest: finest @ Format::Factored(_) } => f.pad(&format!("factored-{}", finest.of_blocks())),
-            Self::Fitted { finest } => f.pad(&format!("fitted-{finest}")),
+            &Self::LEAN => f.pad("lean"),
+            Self::Fitted { finest, step: fitted::LEAN_STEP } => f.pad(&format!("lean-{}", finest.of_blocks())),
+            Self::Fitted { finest: finest @ Format::Factored(_), .. } => {
+                f.pad(&format!("factored-{}", finest.of_blocks()))
+            }
+            Self::Fitted { finest, .. } => f.pad(&format!("fitted-{finest}")),
         }
     }
 }

@@ -15,6 +15,21 @@ pub(super) fn leave_r_behind(last_epoch: u64) -> Script {
 }
 
 #[test]
+fn a_skip_of_several_numbers_has_three_seconds_to_reach_a_peer() {
+    for (taken_s, is_in_time) in [(82.9, true), (83.1, false)] {
+        let mut script = clean();
+        let skipped = Entry::CaughtUp { epoch: 7, seal: seal("a7"), state: state("a3"), backed: true };
+        script.seal(80.0, Sealed::skip(7, seal("a7"), seal("a3"), 3, state("a3")));
+        script.all(80.1, &["p", "q"], skipped.clone());
+        script.add(taken_s, "r", skipped);
+        match is_in_time {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("r"), "is at epoch 3 while q is at epoch 7"),
+        }
+    }
+}
+
+#[test]
 fn a_straggler_is_caught_once_the_calm_has_lasted_a_minute() {
     let mut script = leave_r_behind(9);
     script.add(25.0, "spare", Entry::Offline { how: Exit::Kill });

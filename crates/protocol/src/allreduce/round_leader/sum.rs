@@ -125,7 +125,7 @@ impl Sum {
     /// Names a set if disjoint receipts with the target in them are at every owner (promise 2).
     fn name(&mut self, cx: &Context, current: &BTreeSet<Hash>) {
         let mut complete: Vec<_> = self.receipts.iter().filter(|filed| self.reducer.is_complete(filed.id)).collect();
-        // Of two for the same sum that their groups no longer stand by, the newer names the owners that lasted.
+        // Newest first: if a group has replaced an owner, only its later receipt names owners that are still there.
         complete.reverse();
         complete.sort_by_key(|it| (!current.contains(&it.stamp), std::cmp::Reverse(it.receipt.contributions.len())));
         let mut samples = SampleSet::default();

@@ -106,15 +106,20 @@ impl Visitor {
     /// Whether the voters can make anchors, once that is known.
     pub fn quorum(&self) -> Option<Quorum> {
         let (survey, log) = (&self.survey, &self.survey.anchors);
-        let Some((first, since)) = self.surveyed else {
+        let Some((_, since)) = self.surveyed else {
             return self.is_deserted().then_some(Quorum::Unknown);
         };
-        if survey.is_fresh() && log.id() > first {
+        if self.has_seen_quorum_work() {
             return survey.has_searched_widely().then_some(Quorum::Working);
         }
         let can_go_on = self.states().any(|state| is_usable(log, state)) && self.are_enough_present();
         let is_known = survey.has_searched_widely() && (!survey.is_fresh() || survey.now - since > NEXT_ANCHOR);
         is_known.then_some(if can_go_on { Quorum::InReach } else { Quorum::Lacking })
+    }
+
+    /// Whether the voters have made an anchor during the visit. To know that takes no search for all peers.
+    pub fn has_seen_quorum_work(&self) -> bool {
+        self.survey.is_fresh() && self.surveyed.is_some_and(|(first, _)| self.survey.anchors.id() > first)
     }
 
     fn are_enough_present(&self) -> bool {

@@ -1,6 +1,7 @@
 //! One state or update as it is fetched and shared: which chunks are here, and which are on order. Its [`neighbours`]
 //! have the rest, and [`ordering`] picks among them.
 
+mod hints;
 mod neighbours;
 mod ordering;
 
@@ -59,6 +60,8 @@ pub(super) struct Blob {
     /// The chunks that somebody has acknowledged. A neighbour that has nothing to offer does not say what it has gained.
     delivered: Bitmap,
     neighbours: BTreeMap<PeerId, Neighbour>,
+    /// New neighbours that cannot be dialled, each with the peer that has named it and so can introduce it.
+    strangers: Vec<(PeerId, PeerId)>,
     /// Whether no neighbour is owed any news, now or later.
     all_told: bool,
     pub catching_up: bool,
@@ -101,6 +104,7 @@ impl Blob {
             copies: vec![0; len],
             delivered: Bitmap::new(len),
             neighbours: BTreeMap::new(),
+            strangers: Vec::new(),
             all_told: false,
             catching_up: false,
             is_state: false,

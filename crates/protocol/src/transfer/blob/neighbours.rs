@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
-
 use super::{Blob, Neighbour, SHUN};
 use crate::runtime::context::Context;
 use crate::types::bitmap::Bitmap;
@@ -13,9 +11,6 @@ use crate::types::time::{Time, ms};
 use crate::wire::message::{Have, Message};
 
 const MAX_NEIGHBOURS: usize = 512;
-/// A peer that is catching up takes hints until it has this many neighbours.
-const ENOUGH_NEIGHBOURS: usize = 14;
-const HINTS: usize = 3;
 /// The most chunks on order from one neighbour, at first and ever.
 const FIRST_ALLOWANCE: usize = 2;
 const MAX_ALLOWANCE: usize = 48;
@@ -27,6 +22,8 @@ const REST: Duration = ms(200);
 /// A neighbour that never answers is told again this often, a few times.
 const RETELL: Duration = ms(1000);
 const MAX_RETELLS: u32 = 6;
+/// A large state has many neighbours and a long list of chunks, so each is told no oftener than this.
+const LARGE_STATE_GAP: Duration = ms(600);
 /// When no neighbour has had anything to give for this long, they are all asked again.
 const ASK_AGAIN: Duration = ms(3000);
 
@@ -78,11 +75,7 @@ impl Blob {
             neighbour.told = None;
         }
         (neighbour.has, neighbour.uplink, neighbour.catching_up) = (Some(have.chunks), have.uplink, have.catching_up);
-        for other in have.others.into_iter().take(HINTS) {
-            if self.whole.is_none() && self.neighbours.len() < ENOUGH_NEIGHBOURS {
-                self.introduce(cx, other);
-            }
-        }
+        self.take_hints(cx, from, have.others);
         true
     }
 
@@ -198,10 +191,12 @@ impl Blob {
         if std::mem::replace(&mut self.all_told, true) {
             return;
         }
+        self.ask_for_introductions(cx);
         let count = self.count;
         let fastest = self.neighbours.values().map(|neighbour| neighbour.uplink).max().unwrap_or_default();
         // Whoever can serve little has little to announce.
         let gap = if uplink.0 >= fastest.0 / 3 && !self.catching_up { ms(80) } else { ms(300) };
+        let gap = if self.is_large(cx) { LARGE_STATE_GAP } else { gap };
         let mut due = Vec::new();
         for neighbour in self.neighbours.values_mut() {
             let at = match (neighbour.told, &neighbour.has) {
@@ -219,9 +214,7 @@ impl Blob {
             (neighbour.told, neighbour.tellings) = (Some((cx.now, count)), neighbour.tellings + 1);
         }
         for (to, wants_hints) in due {
-            let fellows = self.neighbours.values().filter(|other| other.catching_up).map(|other| other.contact);
-            let fellows = fellows.filter(|other| other.address.is_some() && other.id != to.id);
-            let others = if wants_hints { fellows.sample(&mut cx.rng, HINTS) } else { Vec::new() };
+            let others = if wants_hints { self.hints_for(cx, to.id, fastest.max(uplink)) } else { Vec::new() };
             let (chunks, address, catching_up) = (self.have.clone(), cx.me.address, self.catching_up);
             cx.send(
                 to,

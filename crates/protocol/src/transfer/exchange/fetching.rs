@@ -90,7 +90,8 @@ impl Exchange {
         let least = (MIN_ON_ORDER * bundle).max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
         let mut room = (least + self.intake.arrivals_in(cx.now, ORDER_TIME)).saturating_sub(on_order);
         self.headway = self.blobs.values().filter_map(Blob::headway).max().unwrap_or(self.headway);
-        let straggling = Claim { worth: self.headway, is_lagging: self.claim.is_lagging, ..Claim::default() };
+        let straggling =
+            Claim { worth: self.stragglers_worth(cx, uplink), is_lagging: self.claim.is_lagging, ..Claim::default() };
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
                 // Each gets a trickle at least, so that its donors keep it.
@@ -103,6 +104,14 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// Donors of a large state serve the fastest uplinks first, since those pass the most on. Uplinks within a factor of
+    /// four or so are equal. Then the [`headway`](Self::headway) decides, unless the updates are owners' steps. Those cost
+    /// little, and stragglers that advance together have more to give each other.
+    fn stragglers_worth(&self, cx: &Context, uplink: &Uplink) -> u32 {
+        let class = if cx.one_state { uplink.advertised().0.max(1).ilog(4) } else { 0 };
+        1000 * class + if cx.shards.is_empty() { self.headway } else { 0 }
     }
 
     pub fn on_have(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, have: Have) {

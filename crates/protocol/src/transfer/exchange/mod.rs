@@ -138,6 +138,12 @@ impl Exchange {
         self.blobs.get(&root).map(|blob| blob.chunks().to_vec()).unwrap_or_default()
     }
 
+    /// Some chunk of a state, if any is here.
+    pub fn any_state_chunk(&self) -> Option<&Payload> {
+        let states = self.blobs.values().filter(|blob| blob.is_state && blob.progress().0 > 0);
+        states.flat_map(Blob::chunks).flatten().next()
+    }
+
     /// Has the chunks of `root` go to the disk as they arrive.
     pub fn shelve(&mut self, root: Hash) {
         self.blobs.get_mut(&root).into_iter().for_each(|blob| blob.shelves = true);
@@ -204,15 +210,17 @@ impl Exchange {
     }
 
     /// The progress of all that is wanted and not yet whole.
-    pub fn download(&self, now: Time) -> Download {
+    pub fn download(&self, cx: &Context) -> Download {
         let wanted = self.blobs.iter().filter(|(root, blob)| blob.whole.is_none() && self.kept.contains(root));
         let idle = wanted.clone().all(|(_, blob)| blob.on_order() == 0);
         wanted.fold(Download::default(), |sum, (_, blob)| {
             let (verified, chunks) = blob.progress();
+            let state_bytes = cx.charter.model.state_values() * size_of::<f32>() as u64;
+            let bytes = if blob.is_state { state_bytes } else { cx.charter.bytes(Stage::Update) };
             Download {
-                verified_chunks: sum.verified_chunks + verified as u64,
-                chunks: sum.chunks + chunks as u64,
-                declined: sum.declined || idle && blob.declined_at.is_some_and(|at| now - at < ms(1000)),
+                verified_bytes: sum.verified_bytes + bytes * verified as u64 / chunks.max(1) as u64,
+                bytes: sum.bytes + bytes,
+                declined: sum.declined || idle && blob.declined_at.is_some_and(|at| cx.now - at < ms(1000)),
             }
         })
     }

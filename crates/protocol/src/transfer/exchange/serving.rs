@@ -128,14 +128,15 @@ impl Exchange {
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
     ///
     /// A large state's chunk has the bytes of many coded ones, so its turns would take most of the uplink. They are counted
-    /// in bytes while deciders wait, and at all times by a peer that is no seeder: it has little to give, and its own upload is long.
+    /// in bytes while deciders wait, and at all times by a weak peer or one that is no seeder: it has little to give, and its own upload is long.
     pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
         self.turn += 1;
         if !self.turn.is_multiple_of(CATCH_UP_TURN) {
             return false;
         }
-        let holds_up_round =
-            self.claim.urgency > Urgency::Seeding || self.queues[0].iter().any(|it| it.urgency == Urgency::Deciding);
+        let holds_up_round = self.claim.is_weak
+            || self.claim.urgency > Urgency::Seeding
+            || self.queues[0].iter().any(|it| it.urgency == Urgency::Deciding);
         let parts = cx.charter.full_chunk_bytes(Format::F32) / cx.charter.chunk_bytes(Stage::Contribution);
         !(cx.one_state && holds_up_round) || self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
     }

@@ -86,7 +86,7 @@ pub enum AmendmentError {
     Curve,
     #[error("the target must be between 1 and {0} samples, which is a quarter of the rows if the run names those")]
     Target(u64),
-    #[error("a `factored` or `fitted` codec is only for a run with Muon")]
+    #[error("a `lean`, `factored` or `fitted` codec is only for a run with Muon")]
     Codec,
     #[error("the norm to clip to must be a finite number above 0")]
     ClipNorm,

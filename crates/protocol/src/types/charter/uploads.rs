@@ -42,7 +42,7 @@ impl Charter {
     pub(crate) fn format_for_many_samples(&self) -> Option<Format> {
         match self.codec {
             Codec::FITTED => Some(Format::Rot(Bits::Two)),
-            Codec::FACTORED => Some(Format::Factored(Rest::Rot(Bits::Two))),
+            Codec::FACTORED | Codec::LEAN => Some(Format::Factored(Rest::Rot(Bits::Two))),
             _ => None,
         }
     }
@@ -54,7 +54,11 @@ impl Charter {
 
     /// The size of such a contribution.
     pub fn upload_bytes(&self, named: Option<Format>) -> u64 {
-        self.model.coded_bytes(named.map_or(self.codec, |finest| Codec::Fitted { finest }), Stage::Contribution)
+        let codec = match (self.codec, named) {
+            (Codec::Fitted { step, .. }, Some(finest)) => Codec::Fitted { finest, step },
+            _ => self.codec,
+        };
+        self.model.coded_bytes(codec, Stage::Contribution)
     }
 
     /// Whether a chunk can be part `index` of an input at `stage` that names this format, or none.

@@ -20,7 +20,7 @@ pub struct Onset {
     pub closed: u64,
 }
 
-/// See the [module](self).
+/// The amendments that a seal knows of, the epoch from which each holds, and whether the run has halted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Course {
     amendments: Amendments,

@@ -13,7 +13,7 @@ use crate::types::weight::Weight;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
-/// The two rounds of summing.
+/// The two levels of summing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Level {
     /// Contributions are summed within a group.
