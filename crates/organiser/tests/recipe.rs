@@ -368,7 +368,10 @@ fn a_job_needs_the_python_package() {
 fn older_releases_are_told_that_a_charter_with_muon_is_of_a_newer_format() {
     let needs = |kind| {
         let text = format!("{SHORTEST}steward = false\n[optimizer]\nkind = '{kind}'");
-        load_with(&text, &file(&entries()[..4])).unwrap().charter.needs_format_5()
+        let mut charter = load_with(&text, &file(&entries()[..4])).unwrap().charter;
+        let with_version = charter.folder_format();
+        charter.clauses.version = 0;
+        (with_version, charter.folder_format())
     };
-    assert_eq!(["adamw", "muon"].map(needs), [false, true]);
+    assert_eq!(["adamw", "muon"].map(needs), [(6, 3), (6, 5)]);
 }

@@ -28,7 +28,7 @@ pub static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         codec: Codec::F32,
         founder: peer(0).key,
         go_on_alone: false,
-        clauses: Default::default(),
+        clauses: crate::Clauses { version: crate::VERSION, ..Default::default() },
     })
 });
 

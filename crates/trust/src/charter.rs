@@ -1,5 +1,6 @@
 //! A charter with its organiser's signature.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -10,12 +11,18 @@ use crate::key::{OrganiserKey, Secret, signed};
 
 /// An encoded charter begins with a line that gives the format of all its run's files. Raise the number when seals,
 /// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
-const FORMAT_LINE: &[u8] = b"swarmstep format 3\n";
-/// Earlier releases put this in its place in a folder that holds an overruled anchor.
-const FORMAT_4_LINE: &[u8] = b"swarmstep format 4\n";
-/// Begins a charter with a list of clauses, or in a folder with a warrant, which programs that know only formats 3 and 4 cannot read.
-const NEWEST_LINE: &[u8] = b"swarmstep format 5\n";
-const ANY_FORMAT: &[u8] = b"swarmstep format ";
+const ANY_FORMAT: &str = "swarmstep format ";
+/// The formats that this release reads. 4 added overruled anchors, 5 warrants and lists of clauses, and 6 what version 3001 stores.
+const FORMATS: RangeInclusive<u32> = 3..=6;
+
+fn format_line(format: u32) -> Vec<u8> {
+    format!("{ANY_FORMAT}{format}\n").into_bytes()
+}
+
+/// The format that the first line gives, if this release reads it, and the rest.
+fn split_format(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    FORMATS.into_iter().find_map(|format| Some((format, bytes.strip_prefix(format_line(format).as_slice())?)))
+}
 
 /// Which run, and whose. Every signature in this crate covers both, so none counts in another run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,22 +81,24 @@ impl SignedCharter {
     /// For a file or the wire.
     pub fn encode(&self) -> Vec<u8> {
         let signed = postcard::to_stdvec(&(self.run.organiser, self.signature, &self.charter));
-        let line = if self.charter.needs_format_5() { NEWEST_LINE } else { FORMAT_LINE };
-        [line, &signed.expect("plain data always encodes")].concat()
+        [format_line(self.charter.folder_format()), signed.expect("plain data always encodes")].concat()
     }
 
     /// Reads what [`Self::encode`] wrote, and checks the signature.
     pub fn decode(bytes: &[u8]) -> Result<Self, CharterError> {
-        match [FORMAT_LINE, FORMAT_4_LINE, NEWEST_LINE].into_iter().find_map(|line| bytes.strip_prefix(line)) {
-            Some(signed) => Self::checked(signed).ok_or(CharterError::Unsigned),
-            None if bytes.starts_with(ANY_FORMAT) || Self::checked(bytes).is_some() => Err(CharterError::Format),
+        match split_format(bytes) {
+            Some((_, signed)) => Self::checked(signed).ok_or(CharterError::Unsigned),
+            None if bytes.starts_with(ANY_FORMAT.as_bytes()) || Self::checked(bytes).is_some() => {
+                Err(CharterError::Format)
+            }
             None => Err(CharterError::Unsigned),
         }
     }
 
-    /// What [`Self::encode`] wrote, in format 5, which older programs refuse. `None` unless it was in format 3 or 4.
-    pub fn raise_format(bytes: &[u8]) -> Option<Vec<u8>> {
-        Some([NEWEST_LINE, bytes.strip_prefix(FORMAT_LINE).or(bytes.strip_prefix(FORMAT_4_LINE))?].concat())
+    /// What [`Self::encode`] wrote, in this format, which older programs refuse. `None` unless it was in an older one.
+    pub fn raise_format(bytes: &[u8], format: u32) -> Option<Vec<u8>> {
+        let (_, signed) = split_format(bytes).filter(|(old, _)| *old < format)?;
+        Some([&format_line(format), signed].concat())
     }
 
     fn checked(bytes: &[u8]) -> Option<Self> {

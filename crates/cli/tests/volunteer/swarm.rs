@@ -71,7 +71,7 @@ impl Swarm {
             codec: Codec::F32,
             founder: disk::identity(&first).unwrap(),
             go_on_alone: false,
-            clauses: Default::default(),
+            clauses: swarmstep_protocol::Clauses { version: swarmstep_protocol::VERSION, ..Default::default() },
         };
         disk::make_founder(&first).unwrap();
         let organiser = Organiser::new(Arc::new(charter));

@@ -13,17 +13,17 @@ use super::file::{self, CHARTER_FILE};
 /// Seals, states, updates and votes are written by different threads.
 static RAISING: Mutex<()> = Mutex::new(());
 
-/// Raises the folder to the newest format, if it has an older one.
-pub(super) fn raise(folder: &Path) -> Result<(), FolderError> {
+/// Raises the folder to this format, if it has an older one.
+pub(super) fn raise(folder: &Path, format: u32) -> Result<(), FolderError> {
     let _alone = RAISING.lock().unwrap_or_else(PoisonError::into_inner);
     let path = folder.join(CHARTER_FILE);
-    let raised = file::read(&path)?.and_then(|bytes| SignedCharter::raise_format(&bytes));
+    let raised = file::read(&path)?.and_then(|bytes| SignedCharter::raise_format(&bytes, format));
     raised.map_or(Ok(()), |bytes| file::write(&path, &bytes))
 }
 
 /// The same for the folder that has `entry` in it, with the kind of error that tells a full disk from a broken one.
-pub(super) fn raise_around(entry: &Path) -> io::Result<()> {
-    raise(entry.parent().unwrap_or(entry)).map_err(|error| match error {
+pub(super) fn raise_around(entry: &Path, format: u32) -> io::Result<()> {
+    raise(entry.parent().unwrap_or(entry), format).map_err(|error| match error {
         FolderError::Io { cause, .. } => cause,
         other => io::Error::other(other),
     })
@@ -31,5 +31,5 @@ pub(super) fn raise_around(entry: &Path) -> io::Result<()> {
 
 /// The same, but only if older programs cannot read this seal.
 pub(super) fn raise_for_seal(entry: &Path, seal: &UncheckedSeal) -> io::Result<()> {
-    if seal.proposal.needs_format_5() { raise_around(entry) } else { Ok(()) }
+    if seal.proposal.needs_format_5() { raise_around(entry, 5) } else { Ok(()) }
 }

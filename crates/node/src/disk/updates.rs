@@ -67,7 +67,7 @@ impl Updates {
         super::format::raise_for_seal(&self.0, &seal.unchecked())?;
         let mut gain_lengths = Vec::new();
         if update.iter().any(|page| page.gain_bytes() > 0) {
-            super::format::raise_around(&self.0)?;
+            super::format::raise_around(&self.0, 5)?;
             gain_lengths.extend(update.iter().flat_map(|page| (page.gain_bytes() as u32).to_le_bytes()));
         }
         file::replace(&self.path(seal), |file| {

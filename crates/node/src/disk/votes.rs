@@ -145,7 +145,7 @@ fn raise_format_for<'a>(folder: &Path, records: impl IntoIterator<Item = &'a Anc
     if records.into_iter().all(is_old) {
         return Ok(());
     }
-    format::raise(folder)
+    format::raise(folder, 5)
 }
 
 pub(crate) struct Votes {

@@ -56,7 +56,7 @@ fn config(folder: &Path, initial_state: Option<Vec<Chunk>>, bootstrap: Vec<Socke
         codec: Codec::F32,
         founder: disk::public_key(FOUNDERS_SECRET),
         go_on_alone: false,
-        clauses: Default::default(),
+        clauses: swarmstep_protocol::Clauses { version: swarmstep_protocol::VERSION, ..Default::default() },
     };
     let listen = ([127, 0, 0, 1], 0).into();
     let organiser = Organiser::with_secret([1; 32], charter);

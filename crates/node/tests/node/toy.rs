@@ -38,7 +38,7 @@ pub fn charter(name: &str) -> Arc<Charter> {
         codec: Codec::F32,
         founder: disk::public_key(FOUNDERS_SECRET),
         go_on_alone: false,
-        clauses: Default::default(),
+        clauses: swarmstep_protocol::Clauses { version: swarmstep_protocol::VERSION, ..Default::default() },
     })
 }
 

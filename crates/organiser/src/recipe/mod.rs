@@ -218,6 +218,7 @@ impl Recipe {
                 first_epoch: start.epoch,
                 preshuffled: job.as_ref().is_some_and(|job| job.has_shards),
                 job: job.map(|job| job.description),
+                version: swarmstep_protocol::VERSION,
                 amended: None,
             },
         };

@@ -190,8 +190,8 @@ async fn a_peer_learns_whose_peer_it_was_that_left_before_it_came() {
 
 #[tokio::test]
 async fn another_version_is_named_to_a_newcomer_and_to_a_peer_that_has_the_run() {
-    let mut newer = Host::with(settings_of(Identity::generate(), "ours", "ada", VERSION + 1)).await;
-    let told = JoinError::Version { ours: VERSION, theirs: VERSION + 1 };
+    let mut newer = Host::with(settings_of(Identity::generate(), "ours", "ada", ONLY_NEWER)).await;
+    let told = JoinError::Version { ours: swarmstep_protocol::VERSION, theirs: ONLY_NEWER };
     let home = tempfile::tempdir().unwrap();
     let mut newcomer = Config::new(home.path(), invitation("ours", "ben").with_peers([newer.address.into()]));
     let fetched = tokio::task::spawn_blocking(move || Node::charter(&mut newcomer)).await.unwrap();
@@ -208,7 +208,7 @@ async fn another_version_is_named_to_a_newcomer_and_to_a_peer_that_has_the_run()
 
 #[tokio::test]
 async fn a_strangers_claim_of_another_version_stops_nobody() {
-    let stranger = Host::with(settings_of(Identity::generate(), "theirs", "eve", VERSION + 1)).await;
+    let stranger = Host::with(settings_of(Identity::generate(), "theirs", "eve", ONLY_NEWER)).await;
     let mut alone = Host::with(member("ada")).await;
     alone.send(stranger.contact(), 0, None);
     assert_eq!(alone.news().await, Lost(stranger.id));

@@ -20,6 +20,9 @@ use super::NetEvent::{Found, Heard, Lost, Met, Received};
 use super::*;
 use crate::tuning::IDLE_SECONDS;
 
+/// What a peer says that speaks the next version, and no older one.
+const ONLY_NEWER: u32 = swarmstep_protocol::VERSION + 1;
+
 /// Two hosts with a session, whose connection runs through a relay.
 async fn relayed(near: Settings) -> (Host, Host, Relay) {
     let (a, mut b) = (Host::with(near).await, Host::with(public()).await);

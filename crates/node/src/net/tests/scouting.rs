@@ -110,14 +110,14 @@ async fn a_named_member_that_never_finishes_the_charter_keeps_no_newcomer_out() 
 
 #[tokio::test]
 async fn a_named_member_that_claims_another_version_keeps_no_newcomer_out() {
-    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", VERSION + 1)).await;
+    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", ONLY_NEWER)).await;
     assert_eq!(search_beside(mal.address).await, Ok(()));
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue LATE 1")]
 async fn nor_does_it_stop_a_peer_that_has_the_charter_and_has_yet_to_look_a_name_up_again() {
-    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", VERSION + 1)).await;
+    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", ONLY_NEWER)).await;
     let (mut peer, honest) = (Host::new().await, Host::with(public()).await);
     peer.send(mal.contact(), 0, None);
     peer.until(|network| network.admission.only_other_version().is_some()).await;
@@ -164,7 +164,7 @@ async fn a_volunteer_who_makes_the_named_peer_forget_its_passes_keeps_no_other_o
 
 #[tokio::test]
 async fn a_named_member_does_not_end_the_search_while_a_host_name_cannot_be_looked_up() {
-    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", VERSION + 1)).await;
+    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", ONLY_NEWER)).await;
     // No label may be this long, so no server is asked.
     let places = [mal.address.into(), format!("{}.invalid:1", "a".repeat(64)).parse().unwrap()];
     let (began, patience) = (tokio::time::Instant::now(), Duration::from_secs(2));

@@ -188,10 +188,15 @@ impl Charter {
         self.clauses.amended.as_ref().map_or(self, |amended| &amended.original)
     }
 
-    /// The highest [`Change::Version`] that is in force, or 0. A release keeps to the behaviour of the one before it until
-    /// this is its own version.
+    /// The highest [`Change::Version`] that is in force, or else the version with which the run began. A release keeps to the
+    /// behaviour of the one before it until this is its own version.
     pub fn version(&self) -> u32 {
-        self.clauses.amended.as_ref().map_or(0, |amended| amended.version)
+        self.clauses.amended.as_ref().map_or(self.clauses.version, |amended| amended.version)
+    }
+
+    /// Whether every peer of the run knows the messages and rules that version 3001 added.
+    pub fn speaks_3001(&self) -> bool {
+        self.version() >= 3001
     }
 
     /// The original with these settings for step `number`. Those `before` were in force for the step before.
@@ -226,7 +231,7 @@ impl Settings {
     pub fn of(charter: &Charter) -> Self {
         let &Charter { ref model, target, codec, checkpoint_every, ref clauses, .. } = charter.original();
         let (schedule, clip_norm) = (*model.schedule(), clauses.clip_norm);
-        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version: 0 }
+        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version: clauses.version }
     }
 
     /// The settings once these amendments, in the order of signing, are in force.

@@ -29,6 +29,8 @@ pub struct Clauses {
     /// Whether the rows were shuffled before they were stored. A sample's id is then its row, so that a peer reads
     /// neighbouring rows, and needs few of a data set's shards at a time.
     pub preshuffled: bool,
+    /// The [`VERSION`](crate::VERSION) with which the run began, or 0 if its charter does not say.
+    pub version: u32,
     /// Set only in a charter that a seal has amended, and never stored.
     pub amended: Option<Amended>,
 }
@@ -45,6 +47,7 @@ enum Clause {
     Rendezvous,
     Job(String),
     Preshuffled,
+    Version(u32),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -84,6 +87,7 @@ impl From<Clauses> for Stored {
             rendezvous,
             job,
             preshuffled,
+            version,
             amended: _,
         } = clauses;
         let mut list = Vec::new();
@@ -96,6 +100,7 @@ impl From<Clauses> for Stored {
         list.extend(rendezvous.then_some(Clause::Rendezvous));
         list.extend(job.map(Clause::Job));
         list.extend(preshuffled.then_some(Clause::Preshuffled));
+        list.extend((version > 0).then_some(Clause::Version(version)));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -123,6 +128,7 @@ impl From<Stored> for Clauses {
                 Clause::Rendezvous => clauses.rendezvous = true,
                 Clause::Job(text) => clauses.job = Some(text),
                 Clause::Preshuffled => clauses.preshuffled = true,
+                Clause::Version(version) => clauses.version = version,
             }
         }
         clauses

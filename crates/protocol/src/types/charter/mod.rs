@@ -100,8 +100,18 @@ impl Charter {
         Hash::of_value("charter", self.original())
     }
 
-    /// Whether a folder with this charter is one that only format 5 can read.
-    pub fn needs_format_5(&self) -> bool {
+    /// The oldest format of a folder that can hold this charter.
+    pub fn folder_format(&self) -> u32 {
+        if self.clauses.version > 0 {
+            6
+        } else if self.needs_format_5() {
+            5
+        } else {
+            3
+        }
+    }
+
+    fn needs_format_5(&self) -> bool {
         self.clauses.need_format_5()
             || self.upload_formats().next().is_some()
             || self.model.averaged().next().is_some()
