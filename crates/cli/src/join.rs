@@ -129,7 +129,7 @@ fn wait(node: Node, interrupted: &AtomicBool) -> Option<Result<(), StopError>> {
         if let Ok(ending) = told.recv_timeout(POLL) {
             return Some(ending);
         }
-        let is_over = peer.finish() == Some(Finish::Leave);
+        let is_over = peer.finish().is_some_and(|finish| finish != Finish::Stay);
         if asked_at.is_none() && (is_over || interrupted.load(Relaxed)) {
             if is_over {
                 say("The run is over, and needs this peer no longer. Thank you.");

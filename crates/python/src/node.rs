@@ -15,7 +15,7 @@ use pyo3::prelude::*;
 use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::{DropReason, Phase};
 use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
-use swarmstep_protocol::{Computed, Rows, Unsound, Update, Weight};
+use swarmstep_protocol::{Computed, Finish, Rows, Unsound, Update, Weight};
 use swarmstep_tensor::Hash;
 use swarmstep_watch::AboveBar;
 
@@ -27,6 +27,9 @@ use crate::sums::{Outcome, Serial};
 use crate::survey::{self, Parts, Survey};
 use crate::turn::{Plane, Turn};
 use crate::{describe, loan, patience};
+
+const CLOSED_UNCONFIRMED: &str = "the run has been closed, and no quorum has confirmed this peer's parameters as its \
+    last: ask the organiser for the run's export";
 
 /// A socket's other end, as Python writes it.
 type Dialled = (IpAddr, u16);
@@ -157,7 +160,11 @@ impl PyNode {
             if let Some(outcome) = self.running().map(|life| life.desk.take_turn()).transpose() {
                 return Some(outcome);
             }
-            if let Some(turn) = life.handle.finish().and_then(|_| life.desk.last_turn()) {
+            let finish = life.handle.finish();
+            if finish == Some(Finish::LeaveUnconfirmed) {
+                return Some(Err(StoppedError::new_err(CLOSED_UNCONFIRMED)));
+            }
+            if let Some(turn) = finish.and_then(|_| life.desk.last_turn()) {
                 return Some(Ok(turn));
             }
             let has_state = life.desk.papers().has_state();
@@ -174,7 +181,7 @@ impl PyNode {
 
     /// Whether the run is over, and if so whether it still needs this peer.
     fn is_needed_after_end(&self) -> PyResult<Option<bool>> {
-        Ok(self.running()?.handle.finish().map(|finish| finish == swarmstep_protocol::Finish::Stay))
+        Ok(self.running()?.handle.finish().map(|finish| finish == Finish::Stay))
     }
 
     /// Answers the turn with a mean gradient: the parts, each at its offset, and zero elsewhere.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Peer;
-use crate::types::branch::HOLDERS_TO_SAVE;
+use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::charter::Halt;
 use crate::types::ids::BytesPerSecond;
 use crate::types::time::{Time, ms};
@@ -14,13 +14,15 @@ const SLOW_DISK: BytesPerSecond = BytesPerSecond(30_000_000);
 /// All who train are about to leave. Those who are a moment behind, and the organiser's command, need them until then.
 const LINGER: Duration = ms(4000);
 
-/// What is left for a peer to do, now that its state is the run's last.
+/// What is left for a peer to do, now that the run is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finish {
     /// It holds the last checkpoint or votes, and so should stay until the organiser closes the run.
     Stay,
     /// Nothing.
     Leave,
+    /// Nothing either, since the run is closed. But its state may not be the run's last, and nobody is left to ask.
+    LeaveUnconfirmed,
 }
 
 #[derive(Default)]
@@ -40,17 +42,34 @@ impl Peer {
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         let waited = cx.since(*self.finishing.ended_at.get_or_insert(cx.now));
         let has_waited = waited > SAVING_PATIENCE + SLOW_DISK.time_for(cx.charter.state_bytes());
-        let is_saved = self.replica.assurance.saved.is_some_and(|saved| saved.rank.closed == tip.closed);
+        // Every branch ends after the same number of updates, so only the state tells them apart.
+        let is_saved =
+            self.replica.assurance.saved.is_some_and(|it| (it.rank.closed, it.state) == (tip.closed, tip.state_root()));
         let may_be_saved = voters.list().len().min(plan.roster.0.len()) >= HOLDERS_TO_SAVE && !has_waited;
         let is_closed = tip.halt() == Some(Halt::Closed);
-        let is_settled = anchor.backed == tip.rank() && (is_saved || !may_be_saved)
-            || has_waited && (is_saved || is_closed || cx.charter.go_on_alone);
+        let is_anchored = self.ends_like_tip(anchor.backed)
+            || self.ends_like_tip(anchor.floor.rank)
+            || is_saved && self.ends_like_tip(anchor.head);
+        let has_ended_elsewhere = anchor.head.closed >= tip.closed && cx.anchors.lacks_head(tip);
+        let is_last = self.may_go_on() && (is_anchored || cx.charter.go_on_alone && !has_ended_elsewhere);
+        let is_settled = is_last && anchor.backed == tip.rank() && (is_saved || !may_be_saved)
+            || has_waited && (is_last || is_closed);
         // An amendment that is on its way into a seal may let the run go on.
         let is_settled = is_settled && tip.course().amendments().includes(cx.anchors.amendments());
         let since = self.finishing.settled_at.filter(|_| !self.exchange.is_serving_state(cx) || has_waited);
         self.finishing.settled_at = is_settled.then(|| since.unwrap_or(cx.now));
         let is_needed = self.is_voter() || voters.holders(plan).iter().any(|holder| holder.contact.id == cx.me.id);
-        let finish = if is_needed && !is_closed { Finish::Stay } else { Finish::Leave };
+        let finish = match (is_last, is_needed && !is_closed) {
+            (false, _) => Finish::LeaveUnconfirmed,
+            (true, true) => Finish::Stay,
+            (true, false) => Finish::Leave,
+        };
         self.finishing.finish = self.finishing.settled_at.filter(|&at| cx.since(at) >= LINGER).and(Some(finish));
+    }
+
+    /// Whether a seal is in the tip's history, and ends the run with the tip's state.
+    fn ends_like_tip(&self, seal: Rank) -> bool {
+        let seal = self.replica.chain.get(seal.seal);
+        seal.is_some_and(|seal| seal.halt() >= Some(Halt::Ended) && seal.closed == self.replica.tip().closed)
     }
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Amendment, AmendmentError, Amendments, Change, Epoch, FakeSigner, Halt, Message, Peer, PeerKey, Refusal, Signer,
+    Amendment, AmendmentError, Amendments, Change, Epoch, FakeSigner, Finish, Halt, Message, Peer, PeerKey, Refusal,
+    Signer,
 };
 
 use crate::RECOVERY;
@@ -80,4 +81,34 @@ fn a_peer_that_gets_to_the_end_alone_finishes_only_with_the_quorums_state() {
         assert!(swarm.run(Duration::from_secs(90), |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}));
         assert!(swarm.peer(LONER).snapshot().held.unwrap().descends_from(last.tip.rank()));
     }
+}
+
+/// The quorum and the loner have each ended the run on a branch of their own, after as many updates.
+fn ended_apart(seed: u64, halt: Halt) -> Swarm {
+    let mut swarm = with_a_loner(seed);
+    let end = signed(ORGANISER, Epoch(swarm.peer(0).snapshot().tip.epoch.0 + 12), &[Change::Halt(Some(halt))]);
+    [0, LONER].into_iter().for_each(|to| deliver(&mut swarm, to, &end));
+    wait(&mut swarm, Duration::from_secs(200));
+    assert_eq!(swarm.peer(0).snapshot().tip.closed, swarm.peer(LONER).snapshot().tip.closed);
+    swarm
+}
+
+#[test]
+fn a_peer_that_hears_of_the_quorums_last_checkpoint_and_cannot_fetch_it_does_not_finish_with_its_own() {
+    for seed in 0..4 {
+        let mut swarm = ended_apart(seed, Halt::Ended);
+        let is_news = |it: &Letter| matches!(it.message, Message::Hail(_) | Message::Anchoring(_));
+        swarm.tamper = Box::new(move |it| (it.to != LONER || is_news(&it)).then_some(it));
+        let has_heard = |swarm: &Swarm| swarm.peer(LONER).anchors().saved() == swarm.peer(0).anchors().saved();
+        assert!(swarm.run(RECOVERY, has_heard, |_, _| {}));
+        swarm.tamper = Box::new(|it| ((it.from == LONER) == (it.to == LONER)).then_some(it));
+        assert!(!swarm.run(RECOVERY, |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_peer_that_closes_the_run_alone_is_not_told_that_it_has_the_last_state() {
+    let swarm = ended_apart(0, Halt::Closed);
+    let finishes = [0, LONER].map(|index| swarm.peer(index).snapshot().finish);
+    assert_eq!(finishes, [Some(Finish::Leave), Some(Finish::LeaveUnconfirmed)]);
 }
