@@ -12,7 +12,7 @@ FROM python:3.12-slim-bookworm
 COPY --from=build /opt/swarmstep /opt/swarmstep
 RUN useradd --create-home volunteer && install -d -o volunteer /data
 USER volunteer
-ENV PATH=/opt/swarmstep/bin:$PATH SWARMSTEP_HOME=/data
+ENV PATH=/opt/swarmstep/bin:$PATH SWARMSTEP_HOME=/data XDG_STATE_HOME=/data/.state
 VOLUME /data
 ENTRYPOINT ["swarmstep"]
 CMD ["train"]

@@ -42,7 +42,7 @@ def passes(row: list[str], out: Path) -> bool:
             stdin=subprocess.DEVNULL,
             stdout=output,
             stderr=output,
-            env=os.environ | SETTINGS | {"TMPDIR": scratch},
+            env=os.environ | SETTINGS | {"TMPDIR": scratch, "XDG_STATE_HOME": scratch},
             start_new_session=True,
         )
         with suppress(subprocess.TimeoutExpired):

@@ -1,6 +1,6 @@
 # WRONG 6: an old or empty disk answers before it has caught up
 
-**A limit.** A first answer has all that is saved. After a lost disk its number can be lower than an earlier, unbacked one, if nobody in reach knows of that.
+**Fixed.** A first answer has all that is saved, and a folder that is restored or emptied on the same machine tells no lower epoch. One that loses its machine's copy of the mark too still can.
 
 ## How it showed
 
@@ -64,9 +64,15 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
   helpers only, a blackout, peers that start before and after `recover`, and `many-musters`.
 - A false mark in hails moves the swarm no further than a member's own mark does, and does not grow as more peers restart (`hostile/marks.rs`).
 
+## The mark outside the folder
+
+An independent check of clients' records showed one key telling epoch 151 behind a cut, and 56 once its folder had been restored. This page had called that a limit of any system, but only the folder had forgotten.
+The mark is now also synced to a file among the user's application state, or else beside the folder (`disk/outer_mark.rs`). At a start the peer takes the highest that was marked for its path or under its key.
+That costs a third sync for each epoch. The tests are in `crates/node/src/disk/tests/outer_mark.rs`. The lab's wipes and snapshots take the whole machine, so its peers keep no such copy and its excuse stays.
+
 ## What is left
 
-A peer gets ahead on a branch that no quorum backs, and then loses its disk. If all who saw that branch are away when it comes back, or have been back for only a few seconds,
+A peer gets ahead on a branch that no quorum backs, and then loses its folder and that copy too. If all who saw that branch are away when it comes back, or have been back for only a few seconds,
 its first answer has the quorum's number, which is lower. The weights are right, and have all that is saved. The checker counts this as `epoch_forgotten`, and the test is `an_empty_disk_whose_unbacked_branch_nobody_remembers…`.
 With the one who saw it back 0, 1, 3 or 6 s before the peer, none of 20 seeds each told a lower epoch.
 

@@ -13,6 +13,11 @@ os.environ |= {"SWARMSTEP_UPNP": "0", "SWARMSTEP_DHT": "0", "OMP_NUM_THREADS": "
 from runs import PATIENCE_S, Office
 
 
+@pytest.fixture(autouse=True, scope="session")
+def marks_stay_out_of_the_home_folder(tmp_path_factory: pytest.TempPathFactory) -> None:
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture
 def office(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Office]:
     monkeypatch.setenv("SWARMSTEP_HOME", str(tmp_path / "home"))

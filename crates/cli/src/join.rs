@@ -79,6 +79,7 @@ impl Command {
             listen: self.listen.unwrap_or(usual.listen),
             public_address: self.public_address,
             bootstrap: look_up(&self.peers)?,
+            mark_places: disk::usual_mark_places(&folder),
             upnp: !self.no_upnp,
             max_upload_bytes_per_s: caps.max_upload_bytes_per_s,
             max_monthly_bytes: caps.max_monthly_bytes,

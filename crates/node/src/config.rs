@@ -15,6 +15,9 @@ use crate::transport::{self, Datagrams, RawTransport};
 pub struct Config {
     /// Where it keeps its identity, its mark and its states. Made if it is missing.
     pub folder: PathBuf,
+    /// Where it keeps a copy of its mark outside that folder: in the first of these that can be written. None here, so that
+    /// tests and the lab leave nothing behind. A program for volunteers gives the [usual ones](crate::disk::usual_mark_places).
+    pub mark_places: Vec<PathBuf>,
     /// Its right to be in the run, which the folder then keeps. `None` uses the one that is kept there.
     pub invitation: Option<Invitation>,
     /// The run's charter, for a peer that neither has it in its folder nor can fetch it from the swarm.
@@ -67,6 +70,7 @@ impl Config {
     pub fn new(folder: impl Into<PathBuf>, invitation: impl Into<Option<Invitation>>) -> Self {
         Self {
             folder: folder.into(),
+            mark_places: Vec::new(),
             invitation: invitation.into(),
             charter: None,
             initial_state: None,

@@ -75,6 +75,7 @@ impl PyNode {
         let folder = folder.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok).map_err(errors::of_folder)?;
         // The loop may change its directory later.
         let mut config = Config::new(path::absolute(folder)?, invitation);
+        config.mark_places = disk::usual_mark_places(&config.folder);
         config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
         config.public_address =
             py.detach(|| public_address.map(swarmstep_node::look_up_own)).transpose().map_err(bad_value)?;

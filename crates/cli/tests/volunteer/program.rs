@@ -29,6 +29,11 @@ pub fn eventually<T>(what: &str, mut answer: impl FnMut() -> Option<T>) -> T {
 /// The command, with its default folders under `home`.
 pub fn swarmstep(home: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_swarmstep"));
+    // Several tests may run copies of one stored folder, whose peers must not take up the marks of one another.
+    command.env(
+        "XDG_STATE_HOME",
+        Path::new(env!("CARGO_TARGET_TMPDIR")).join(home.components().skip(2).collect::<std::path::PathBuf>()),
+    );
     command.args(arguments).env("SWARMSTEP_UPNP", "0").env("SWARMSTEP_HOME", home).env_remove("SWARMSTEP_INVITATION");
     command
 }

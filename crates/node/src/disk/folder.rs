@@ -15,6 +15,7 @@ use super::first_weights;
 use super::last_epoch;
 use super::mark::Mark;
 use super::old_folder::is_old_charter;
+use super::outer_mark::OuterMark;
 use super::place::NEWEST_FILE;
 use super::seal_log::SealLog;
 use super::states::States;
@@ -105,6 +106,8 @@ pub(crate) fn read_invitation(folder: &Path) -> Result<Option<Invitation>, Folde
 pub(crate) struct Survey {
     /// The folder's, or a new one for it.
     pub identity: Identity,
+    /// See [`Config::mark_places`](crate::Config::mark_places).
+    pub mark_places: Vec<PathBuf>,
     path: PathBuf,
     lock: Option<Lock>,
 }
@@ -115,6 +118,7 @@ pub(crate) struct Folder {
     pub lock: Lock,
     pub path: PathBuf,
     pub mark: Mark,
+    pub outer_mark: OuterMark,
     /// `None` if it cannot be opened. Only audits read it.
     pub seals: Option<SealLog>,
     pub addresses: Addresses,
@@ -161,7 +165,7 @@ impl Survey {
         Votes::refuse_unknown_records(folder)?;
         Mark::of(folder).read()?;
         let identity = read_identity(folder)?.unwrap_or_else(Identity::generate);
-        Ok(Self { identity, path: folder.into(), lock })
+        Ok(Self { identity, mark_places: Vec::new(), path: folder.into(), lock })
     }
 
     pub(crate) fn former_port(&self) -> Option<u16> {
@@ -184,9 +188,11 @@ impl Survey {
         last_epoch::forget(folder)?;
         first_weights::clear_fragment(folder);
         let mark = Mark::of(folder);
-        let marked = mark.read()?;
+        let outer_mark = OuterMark::new(&self.mark_places, charter.run().id, folder, self.identity.key());
+        let marked = mark.read()?.max(outer_mark.read());
         // A peer that cannot write its mark tells no new epoch, and can still serve what it holds.
         mark.repair(marked).unwrap_or_else(|error| warn!("{error}"));
+        outer_mark.write(marked);
         let seals = SealLog::open(folder).inspect_err(|error| warn!("no seals are logged for audits: {error}")).ok();
         let mut unreadable = Unreadable::default();
         let (states, stored) = States::open(folder, &mut unreadable.states)?;
@@ -194,7 +200,19 @@ impl Survey {
         let (votes, vote_file, handovers) = Votes::open(folder)?;
         let found = Found { mark: marked, stored, updates: journal, votes: vote_file, handovers };
         let addresses = Addresses::of(folder);
-        Ok(Folder { lock, path: folder.clone(), mark, seals, addresses, states, updates, unreadable, votes, found })
+        Ok(Folder {
+            lock,
+            path: folder.clone(),
+            mark,
+            outer_mark,
+            seals,
+            addresses,
+            states,
+            updates,
+            unreadable,
+            votes,
+            found,
+        })
     }
 }
 

@@ -107,7 +107,8 @@ impl Driver {
         if charter.is_large() {
             allocator::be_thrifty();
         }
-        let survey = Survey::of(&folder, signed.run())?;
+        let mut survey = Survey::of(&folder, signed.run())?;
+        survey.mark_places = config.mark_places;
         let initial_state = initial_state.or_else(|| disk::read_first_weights(&folder, &charter));
         let has_first_weights = initial_state.is_some();
         let identity = survey.identity.clone();

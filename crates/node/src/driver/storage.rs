@@ -46,11 +46,23 @@ pub(super) struct Storage {
 
 impl Storage {
     pub(super) fn spawn(folder: Folder, charter: Arc<Charter>, reports: &Reports) -> io::Result<Self> {
-        let Folder { lock, path, mark, mut seals, addresses, states, updates, mut unreadable, mut votes, .. } = folder;
+        let Folder {
+            lock,
+            path,
+            mark,
+            outer_mark,
+            mut seals,
+            addresses,
+            states,
+            updates,
+            mut unreadable,
+            mut votes,
+            ..
+        } = folder;
         let room = Arc::new(Room::new(&path, charter.state_bytes()));
         let (room_for_mark, room_for_updates) = (room.clone(), room.clone());
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
-            let marked = room_for_mark.check().and_then(|()| mark.write(epoch));
+            let marked = room_for_mark.check().and_then(|()| mark.write(epoch)).map(|()| outer_mark.write(epoch));
             reports.finish(job, format_args!("mark epoch {epoch}"), marked.map(|()| Vec::new()));
         })?;
         let votes = Worker::spawn("votes", reports, move |(job, file, handovers): (_, Box<_>, Vec<_>), reports| {

@@ -226,7 +226,7 @@ impl fmt::Display for Wait {
             Self::Mark { epoch } => write!(
                 f,
                 "waiting for epoch {epoch}, which this peer's folder says that it has announced, and which is far \
-                 beyond the run's: the folder's mark is wrong, so join with a new folder"
+                 beyond the run's: the folder's mark is wrong, so join with a new folder, of another name"
             ),
         }?;
         match self {

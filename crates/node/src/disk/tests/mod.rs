@@ -11,6 +11,7 @@ use tempfile::tempdir;
 use super::*;
 
 mod format;
+mod outer_mark;
 mod updates;
 mod votes;
 
