@@ -1,6 +1,6 @@
 # WRONG 9: after a pause, a stale epoch is told as backed
 
-**A limit.** A pause that only the wall clock shows is noticed. One under 1.5 s, or that no clock shows, is not, so a backed epoch need not be the newest.
+**Fixed.** A read of `backed` asks a quorum of the voters, so no pause makes it true of parameters that lack a saved checkpoint.
 
 ## How it showed
 
@@ -32,13 +32,16 @@ A peer whose wall clock is set forward is not backed until the next roster is an
 A lone founder's wall clock gained 0.6 s, 1.4 s, 45 s and a day, one after another. Each jump ended the backing at the next tick, and it came back 15 s later.
 So a clock that is set forward more often than that may keep an idle peer from being backed. No real virtual machine was paused.
 
+## The read-index
+
+This page once called the rest a limit of any system: to ask the voters at each read would make them a hot spot. An independent check of clients' records then got a stale answer after a pause of 1.3 s, and [for 16 s after a cut](wrong-102-backed-behind-a-cut.md).
+The argument had overlooked that questions can be batched. A lease was weighed and dropped, since it passes a shorter pause, a stopped clock, and a leader that is cut off with the peer.
+
+Now the question goes up through the leaders, and a quorum answers from memory ([the rules](../../docs/history.md#reading-backed)). The tests are in `crates/protocol/tests/hostile/reads.rs`, with
+`no_read_lacks_a_saved_checkpoint_and_each_of_its_rules_is_needed` among the models, and `test_parameters_that_lack_a_saved_checkpoint_are_not_backed` in Python.
+
+A read that may be true costs a voter two round trips, and another peer up to four. It is false after 2 s without a quorum. A loop that polls `backed` without stepping waits for ever once a later checkpoint is saved.
+
 ## What is left
 
-[No fix can be complete](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows). A backed epoch is in the history, but need not be the newest. After a pause under 1.5 s it may be an epoch or so behind. If a virtual machine's
-wall clock stood still too, it may be any number behind, until that clock is set or for up to 24 s.
-
-Two narrower rules were thought through, and neither was built. A lower limit than 1.5 s would end the backing at each late tick of a busy machine, and a message that is held up on its way gives the same
-stale answer with no pause at all. To tie each answer to a quorum's word that was given after the call, every peer would have to ask the voters itself, or wait for a roster that was made since,
-which can take an epoch. With 800 peers that read `backed` at each step, the first is the hot spot that the design avoids, and the second stops the loop.
-
-Restart the peer after resuming such a machine, or use `swarmstep export` to get the newest saved checkpoint.
+`status()` never waits, so its `backed` goes by what the peer has heard. A run that is still at protocol 3000 asks nobody until it is upgraded. Answers are not signed, so a hostile leader can give an old floor.

@@ -245,20 +245,24 @@ class Member:
 
     @property
     def backed(self) -> bool:
-        """Whether a quorum of the voters has reached `epoch`, and has been on its branch since this peer was there.
+        """Whether a quorum of the voters has reached `epoch`, and its parameters have all that was saved before now.
+
+        A read that may be true asks the voters, and is false if they have not answered in two seconds.
 
         It is false for about a second after each new epoch. A loop whose epochs are quicker than that would never see
         it true. So after 0.9 s of that, one read waits for up to two.
         """
         now = time.monotonic()
-        if not self._awaits_anchor():
-            self._unanchored_since = None
-        elif self._unanchored_since is None:
-            self._unanchored_since = now
-        elif now - self._unanchored_since > _UNANCHORED_S:
-            self._unanchored_since = None
-            while self._awaits_anchor() and time.monotonic() - now < _ANCHOR_WAIT_S:
-                time.sleep(0.01)
+        if self._awaits_anchor():
+            self._unanchored_since = now if self._unanchored_since is None else self._unanchored_since
+            if now - self._unanchored_since <= _UNANCHORED_S:
+                return False
+        self._unanchored_since = None
+        # The voters are asked first, so that what they save during the wait does not count against these parameters.
+        if self._node.backed_up_to(self._last_turn) is None or not self._node.has_all_saved(self._last_turn):
+            return False
+        while self._awaits_anchor() and time.monotonic() - now < _ANCHOR_WAIT_S:
+            time.sleep(0.01)
         return self._node.backed_up_to(self._last_turn) == self.epoch
 
     def _awaits_anchor(self) -> bool:

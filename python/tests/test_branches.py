@@ -84,6 +84,17 @@ def test_such_a_loop_waits_for_an_anchor_after_a_second_at_most(office, monkeypa
     assert clock.now >= 2.5
 
 
+def test_parameters_that_lack_a_saved_checkpoint_are_not_backed(office):
+    office.init(1, checkpoint_every=2)
+    first = office.first()
+    idle = office.join("idle", first.address)
+    office.join("third", first.address)
+    wait_until(lambda: idle.backed)
+    train(first, lambda: (first.saved or 0) > idle.epoch)
+    assert not idle.backed
+    wait_until(lambda: idle.skip() is not None and idle.backed)
+
+
 def test_an_epoch_from_before_a_freeze_is_not_backed_after_it(office):
     office.init(1)
     first = office.first()

@@ -115,7 +115,7 @@ impl Handle {
     }
 
     /// The newest backed epoch that an announced one is, or descends from, if the peer has had a quorum since it was there.
-    /// Like the next two, this needs [`Config::keeps_status`].
+    /// Like [`Self::saved_before`] and [`Self::waiting`], this needs [`Config::keeps_status`].
     pub fn backed_up_to(&self, seal: &Seal) -> Option<u64> {
         self.board.backed_up_to(seal)
     }
@@ -123,6 +123,12 @@ impl Handle {
     /// The epoch of the newest saved checkpoint that an announced epoch is, or descends from.
     pub fn saved_before(&self, seal: &Seal) -> Option<u64> {
         self.board.saved_before(seal)
+    }
+
+    /// Asks a quorum of the voters whether `seal` has every checkpoint that was saved before this call. That takes a few
+    /// round trips. False if they have not answered in [`READ_PATIENCE`](swarmstep_protocol::READ_PATIENCE).
+    pub fn has_all_saved(&self, seal: &Seal) -> bool {
+        self.board.reads.read().is_some_and(|floor| floor.is_under(seal))
     }
 
     /// Why it announces no new epoch, if that has lasted a few seconds. See [`Status::waiting`](crate::status::Status::waiting).

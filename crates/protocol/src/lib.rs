@@ -27,6 +27,7 @@ pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy,
     VisitError, Visitor, Wish, warrant_for,
 };
+pub use crate::finality::READ_PATIENCE;
 pub use crate::format::vote_file::VoteFile;
 pub use crate::peer::{Finish, Peer, RoundSnapshot, Snapshot};
 pub use crate::storage::MAX_DAILY_WRITES;
@@ -35,8 +36,8 @@ pub use crate::training::rows::{Rows, RowsError, Seating};
 pub use crate::transfer::Download;
 pub use crate::types::address_scope::Scope;
 pub use crate::types::anchor::{
-    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, Nonce, Order, PastFloor, Phase, Proof,
-    Resignation, Tier, Trail, Vote, Voter, Voters, Warrant, WarrantError,
+    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, Floor, Nonce, Order, PastFloor, Phase,
+    Proof, Resignation, Tier, Trail, Vote, Voter, Voters, Warrant, WarrantError,
 };
 pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use crate::types::charter::uploads::Encoding;

@@ -135,6 +135,11 @@ impl PyNode {
         Ok(self.life()?.handle.backed_up_to(&turn.seal))
     }
 
+    fn has_all_saved(&self, py: Python<'_>, turn: &Turn) -> PyResult<bool> {
+        let (handle, seal) = (&self.life()?.handle, &turn.seal);
+        Ok(py.detach(|| handle.has_all_saved(seal)))
+    }
+
     fn saved_before(&self, turn: &Turn) -> PyResult<Option<u64>> {
         Ok(self.life()?.handle.saved_before(&turn.seal))
     }

@@ -22,6 +22,9 @@ impl Driver {
                 return;
             }
         }
+        if let Some(answer) = self.peer.last_read() {
+            self.board.reads.post(answer);
+        }
         if !self.shard_jobs.is_empty() {
             self.arithmetic.submit(arithmetic::Task::Shards(std::mem::take(&mut self.shard_jobs)));
         }

@@ -50,6 +50,7 @@ const MAX_EVENTS_BEFORE_TICK: usize = 256;
 enum Input {
     Net(NetEvent),
     Worker(Result<Event, StopError>),
+    Read(u64),
     Leave,
 }
 
@@ -65,6 +66,9 @@ pub(crate) struct Driver {
     counters: Arc<Counters>,
     /// Changes once, when the user asks the peer to leave.
     leave: watch::Receiver<bool>,
+    board: Arc<Board>,
+    /// The numbers of the user's questions about what is saved.
+    questions: watch::Receiver<u64>,
     reports: mpsc::UnboundedReceiver<Result<Event, StopError>>,
     training: Option<Worker<training::Task>>,
     arithmetic: Worker<arithmetic::Task>,
@@ -118,7 +122,7 @@ impl Driver {
         }
         let bootstrap = places::resolve(&join::places_of(&invitation, &bootstrap)).await;
         let id = PeerId { incarnation: rand::random(), key: identity.key() };
-        let watcher = Watcher::new(watching, &folder, &charter, id.key, board, admission.clone())?;
+        let watcher = Watcher::new(watching, &folder, &charter, id.key, board.clone(), admission.clone())?;
         let clock = Clock::start();
         let settings = net::Settings {
             identity: identity.clone(),
@@ -177,6 +181,8 @@ impl Driver {
             observer,
             counters: counters.clone(),
             leave,
+            questions: board.reads.questions(),
+            board,
             reports,
             training: training.map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
@@ -252,6 +258,7 @@ impl Driver {
             event = self.network.next() => Input::Net(event),
             Some(report) = self.reports.recv() => Input::Worker(report),
             Some(event) = self.rendezvous.next() => Input::Worker(Ok(event)),
+            Ok(()) = self.questions.changed() => Input::Read(*self.questions.borrow_and_update()),
             Ok(()) = self.leave.changed() => Input::Leave,
         }
     }
@@ -260,6 +267,7 @@ impl Driver {
         let event = match input {
             Input::Net(event) => self.translate(event),
             Input::Worker(report) => Some(report?),
+            Input::Read(number) => Some(Event::Read(number)),
             Input::Leave => Some(Event::Leave),
         };
         if let Some(event) = event.filter(|_| !self.stopped) {

@@ -70,7 +70,7 @@ async fn lie(mut driver: Driver) {
         let event = match timeout(Duration::from_millis(20), driver.next_input()).await {
             Ok(Input::Net(event)) => driver.translate(event),
             Ok(Input::Worker(report)) => report.ok(),
-            Ok(Input::Leave) | Err(_) => None,
+            Ok(Input::Leave | Input::Read(_)) | Err(_) => None,
         };
         event.into_iter().for_each(|event| driver.peer.handle(driver.clock.now(), event));
         driver.peer.tick(driver.clock.now());
@@ -149,7 +149,7 @@ async fn gives_up_within(mut driver: Driver, folder: &Path, reads: u32) -> bool 
         let event = match timeout(Duration::from_millis(20), driver.next_input()).await {
             Ok(Input::Net(event)) => driver.translate(event),
             Ok(Input::Worker(report)) => report.ok(),
-            Ok(Input::Leave) | Err(_) => None,
+            Ok(Input::Leave | Input::Read(_)) | Err(_) => None,
         };
         event.into_iter().for_each(|event| driver.peer.handle(driver.clock.now(), event));
         driver.peer.tick(driver.clock.now());
@@ -204,7 +204,7 @@ async fn a_donor_offers_its_state_again_once_it_can_read_it() {
         let event = match timeout(Duration::from_millis(20), donor.next_input()).await {
             Ok(Input::Net(event)) => donor.translate(event),
             Ok(Input::Worker(report)) => Some(report.unwrap()),
-            Ok(Input::Leave) | Err(_) => None,
+            Ok(Input::Leave | Input::Read(_)) | Err(_) => None,
         };
         failed_tries += u32::from(matches!(event, Some(Event::Finished { output: None, .. })));
         if let Some(file) = sound.take_if(|_| failed_tries == 3) {

@@ -73,6 +73,11 @@ impl Backing {
         self.assurance.backed_in(newest).map(|epoch| epoch.min(seal.epoch))
     }
 
+    /// Whether a checkpoint is known to be saved that is later than the announced epoch.
+    pub(super) fn knows_of_later_save(&self) -> bool {
+        self.assurance.saved.zip(self.announced.as_ref()).is_some_and(|(saved, seal)| saved.rank.epoch > seal.epoch)
+    }
+
     /// The newest saved checkpoint that is `seal`'s state, or comes before it in its history.
     pub(super) fn saved_before(&self, seal: &Seal) -> Option<Epoch> {
         // A seal remembers only so much of its history, but all that was saved before its floor is part of that,

@@ -13,12 +13,14 @@ use super::waits::{Awaited, Wait};
 use crate::caps::{Account, Usage};
 use crate::clock::Moment;
 use crate::disk::last_epoch;
+use crate::reads::Reads;
 
 /// The part of a status that is not in the ledger.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Present {
     pub phase: Phase,
     pub trains: bool,
+    pub is_in_touch: bool,
     pub finish: Option<Finish>,
     pub waits_for: Option<Wait>,
     pub swarm_epoch: u64,
@@ -41,6 +43,7 @@ pub(super) struct Present {
 pub(crate) struct Board {
     posted: Mutex<Option<(Present, Arc<Ledger>)>>,
     backing: Mutex<Backing>,
+    pub reads: Reads,
     awaited: Mutex<Awaited>,
     /// The batches that the trainer has dropped without the protocol hearing why.
     trainers_drops: Mutex<Drops>,
@@ -89,13 +92,14 @@ impl Board {
         let (past, announced) = (ledger.status(), self.backing().announced().cloned());
         let epoch = announced.as_ref().map(|seal| seal.epoch.0);
         let backed_epoch = announced.and_then(|seal| self.backed_up_to(&seal));
+        let is_behind = self.backing().knows_of_later_save();
         let drops = present.batches_dropped + *self.trainers_drops();
         let reasons = DropReason::ALL.into_iter().filter(|&reason| drops[reason] > 0);
         Status {
             phase: present.phase,
             trains: present.trains,
             epoch,
-            backed: epoch.is_some() && backed_epoch == epoch,
+            backed: epoch.is_some() && backed_epoch == epoch && present.is_in_touch && !is_behind,
             backed_epoch,
             waiting: present.waits_for.map(|wait| self.awaited().explain(wait)),
             waits_for: present.waits_for,

@@ -89,6 +89,10 @@ impl Follower {
             .for_each(|it| (it.has_lock, it.may_leave, it.is_slow, it.slow_since) = Default::default());
     }
 
+    pub fn leader(&self) -> Option<Contact> {
+        self.following.as_ref().map(|following| following.leader)
+    }
+
     /// Whether its leader has let it go.
     pub fn may_leave(&self) -> bool {
         self.following.as_ref().is_some_and(|following| following.may_leave)
@@ -238,13 +242,22 @@ impl Duties {
 
 /// How many leaders have had their chance, by the epochs since the last anchor, since the floor last moved, and by which
 /// the disks are said to lag. However slow the epochs, the next in line has its chance before the last anchor is stale.
-pub(super) fn turn(cx: &Context, head: &Seal) -> u64 {
+fn turn(cx: &Context, head: &Seal) -> u64 {
     let anchor = cx.anchors.newest();
     let unanchored = head.closed.saturating_sub(anchor.head.closed);
     let unsaved = head.closed.saturating_sub(anchor.floor.rank.closed).saturating_sub(cx.charter.checkpoint_every);
     let is_overdue = cx.anchors.age(cx.now).is_some_and(|age| age > ANCHOR_EVERY + ANCHOR_DELAY);
     let unsynced = anchor.backed.closed.saturating_sub(anchor.lasting.closed);
     unanchored.max(unsaved).max(unsynced) / EPOCHS_PER_LEADER + u64::from(is_overdue)
+}
+
+/// Who may be leading the voters in the round of `plan` on `head`, the likeliest first, for a peer that does not report.
+pub(crate) fn likely_leaders(cx: &Context, plan: &Plan, head: &Seal) -> Vec<Contact> {
+    let mut line = Vec::from_iter(cx.anchors.voters().leaders(plan).into_iter().map(|info| info.contact));
+    let first = turn(cx, head).checked_rem(line.len() as u64).unwrap_or(0);
+    line.rotate_left(first as usize);
+    line.sort_by_key(|leader| cx.was_lost(leader.id));
+    line
 }
 
 /// The first in line, from this `turn` on, that has not failed lately.

@@ -6,7 +6,8 @@
 //!
 //! What an anchor says, and the rules of voting, are in [`crate::types::anchor`]. Here are the machines that make them.
 //! In each round the voters report to a [`leader`], as its [`follower`]s, and keep their votes with a [`vote_writer`].
-//! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named.
+//! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named, and
+//! [`reads`] ask the voters what is saved.
 //! Where too few are left, the organiser or the [`steward`] signs a [`Warrant`](crate::Warrant).
 //! With no quorum in reach, peers that start go by a confirmation from fewer voters.
 
@@ -15,6 +16,7 @@ mod leader;
 #[cfg(test)]
 mod models;
 mod nonces;
+mod reads;
 mod resignations;
 mod steward;
 #[cfg(test)]
@@ -24,8 +26,11 @@ mod vote_writer;
 use std::sync::Arc;
 
 use self::follower::Follower;
+pub(crate) use self::follower::likely_leaders;
 use self::leader::Leader;
 use self::nonces::Challenge;
+pub use self::reads::READ_PATIENCE;
+use self::reads::Reads;
 use self::vote_writer::FileWriter;
 use crate::format::checkpoint_record::Records;
 use crate::format::vote_file::VoteFile;
@@ -33,9 +38,9 @@ use crate::replica::Replica;
 use crate::runtime::context::Context;
 use crate::runtime::recent_rounds::Rounds;
 use crate::storage::Checkpoints;
-use crate::types::anchor::{Anchor, Knowledge, Nonce, Voter};
+use crate::types::anchor::{Anchor, Knowledge, Nonce, Recollection, Voter};
 use crate::types::branch::{Checkpoint, Rank};
-use crate::types::ids::{FileId, PeerId, PeerKey};
+use crate::types::ids::{Contact, FileId, PeerId, PeerKey};
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::wire::action::JobId;
@@ -60,6 +65,7 @@ pub(crate) struct Position<'a> {
 pub(crate) struct Anchoring {
     pub rounds: Rounds,
     pub challenge: Challenge,
+    pub reads: Reads,
     file: FileWriter,
     follower: Follower,
     leader: Leader,
@@ -71,7 +77,14 @@ impl Anchoring {
         let file = FileWriter::open(cx, found, handovers);
         cx.resignations.keep_since(cx.anchors.handover());
         let (rounds, challenge) = (Rounds::default(), Challenge::default());
-        Self { rounds, challenge, follower: Follower::new(cx, &file), leader: Leader::default(), file }
+        Self {
+            rounds,
+            challenge,
+            reads: Reads::default(),
+            follower: Follower::new(cx, &file),
+            leader: Leader::default(),
+            file,
+        }
     }
 
     /// The id of this peer's vote file, unless that cannot be written.
@@ -96,8 +109,17 @@ impl Anchoring {
 
     /// Whether it is locked on a next anchor that moves the floor or changes the voters.
     pub fn has_open_vote(&self, cx: &Context) -> bool {
-        let lock = self.file.votes().lock();
-        lock.is_some_and(|lock| lock.body.floor != cx.anchors.newest().floor || lock.body.voters.is_some())
+        self.file.votes().lock().is_some_and(|lock| cx.anchors.is_changed_by(lock))
+    }
+
+    /// What it answers to a poll.
+    pub fn recollection(&self, cx: &Context) -> Recollection {
+        cx.anchors.recollection(self.file.id(), self.file.votes().lock())
+    }
+
+    /// The leader to which it reports, if it does.
+    pub fn leader(&self) -> Option<Contact> {
+        self.follower.leader()
     }
 
     /// The checkpoint that this peer may call saved: it would know of that after a restart too.

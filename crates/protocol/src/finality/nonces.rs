@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 use swarmstep_tensor::Stage;
 
-use super::follower::turn;
+use super::follower::likely_leaders;
 use crate::runtime::context::Context;
 use crate::runtime::report_timer::ReportTimer;
 use crate::types::anchor::body::{AnchorBody, MAX_NONCES, Nonce};
@@ -57,12 +57,8 @@ impl Challenge {
             return;
         }
         let nonce = *self.nonce.get_or_insert_with(|| Nonce(cx.rng.random()));
-        let mut line = cx.anchors.voters().leaders(plan);
-        let first = turn(cx, parent).checked_rem(line.len() as u64).unwrap_or(0);
-        line.rotate_left(first as usize);
-        line.sort_by_key(|info| cx.was_lost(info.contact.id));
-        for info in line.into_iter().take(LEADERS_ASKED) {
-            cx.send_anchoring(info.contact, AnchorMessage::Nonce(nonce));
+        for leader in likely_leaders(cx, plan, parent).into_iter().take(LEADERS_ASKED) {
+            cx.send_anchoring(leader, AnchorMessage::Nonce(nonce));
         }
     }
 

@@ -109,6 +109,7 @@ impl Peer {
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
             AnchorMessage::Warrant(warrant) => self.on_warrant(from, warrant),
             AnchorMessage::Amendments(amendments) => self.on_amendments(from, amendments),
+            AnchorMessage::Read(number, read) => self.on_read(from, number, read),
             AnchorMessage::Confirmation(confirmation) => self.on_confirmation(from, &confirmation),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);

@@ -9,6 +9,7 @@ mod fork_choice;
 mod inbox;
 pub(crate) mod lender;
 mod missed_seals;
+mod reads;
 mod snapshot;
 mod startup;
 mod status_exchange;
@@ -228,6 +229,7 @@ impl Peer {
             Event::Unsent { message, chunk } => {
                 self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
             }
+            Event::Read(number) => self.begin_read(number),
             Event::Leave if self.life == Life::Running => {
                 self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
                 self.replica.is_leaving = true;
@@ -387,6 +389,7 @@ impl Peer {
         }
         self.answer_strays();
         self.make_anchors();
+        self.advance_reads();
         self.ask_witnesses();
         self.ask_for_earlier();
         self.look_around();

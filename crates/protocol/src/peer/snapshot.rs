@@ -26,6 +26,8 @@ pub struct Snapshot {
     pub assurance: Assurance,
     /// Whether it has nothing to catch up with, and yet may not go on. [`Assurance::waits`] may say why.
     pub is_held_back: bool,
+    /// Whether its round has answered in the last few seconds.
+    pub is_in_touch: bool,
     /// Whether it has met a log of anchors that conflicts with its own.
     pub has_conflict: bool,
     /// The checkpoints on its disk that may have been saved, and that the run has left behind. Oldest first.
@@ -142,6 +144,7 @@ impl Peer {
             held: self.replica.position().cloned(),
             assurance: self.replica.assurance,
             is_held_back: self.replica.is_held_back && (self.is_ready() || !self.may_go_on()),
+            is_in_touch: self.turnout().is_some_and(|turnout| turnout.lively),
             has_conflict: self.has_conflict,
             set_aside: self.checkpoints.set_aside().collect(),
             cannot_mark: self.replica.mark.is_failing(&self.cx)

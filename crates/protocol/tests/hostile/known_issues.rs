@@ -44,7 +44,7 @@ pub fn is_harmed(play: impl FnOnce()) -> bool {
     panic.downcast_ref::<String>().is_some_and(|it| it.contains("the model is harmed")) || resume_unwind(panic)
 }
 
-/// A limit of any system, and no bug. It goes on until an answer has been stale.
+/// A status asks no voter, unlike the reads in `reads.rs`. This goes on until one has been stale.
 #[test]
 fn after_a_short_pause_a_backed_epoch_need_not_be_the_newest_but_is_in_the_history() {
     let is_stale = |seed| {

@@ -3,6 +3,7 @@
 //! The next anchor either saves a checkpoint, or hands over to voters who then do. Its votes are cast in any order, and
 //! anybody may miss the anchor. Voters restart, lose their vote files, and one goes back to a snapshot. At any time a peer
 //! may start beside any of them, on a branch that lacks the checkpoint. What they say and how it is judged is the real code.
+//! The same goes for a leader that has missed the next anchor, and polls the voters for a read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,9 +13,9 @@ use stateright::{Model, Property};
 use super::{decide, refute, voter};
 use crate::fixtures::{CHARTER, ORGANISER, chunks, closing, explore, sealed};
 use crate::types::anchor::confirmation::would_know;
-use crate::types::anchor::{AnchorLog, Certificate, Knowledge, Lock, Voters};
+use crate::types::anchor::{AnchorLog, Certificate, Knowledge, Lock, Voter, Voters};
 use crate::types::charter::Charter;
-use crate::types::ids::RoundId;
+use crate::types::ids::{FileId, RoundId};
 use crate::types::seal::{Ballot, Seal};
 
 const NEVER_STALE: &str = "no round is confirmed that lacks a saved checkpoint";
@@ -75,6 +76,8 @@ struct Reading {
     has_steward: bool,
     /// Whether the organiser signs warrants.
     recovers: bool,
+    /// Whether the voters are polled for a read, and not asked to confirm a round.
+    is_read: bool,
     max_old_disks: usize,
     log: AnchorLog,
     lock: Lock,
@@ -104,6 +107,7 @@ impl Reading {
             successors: successors.map(Vec::from),
             has_steward,
             recovers: false,
+            is_read: false,
             max_old_disks: 1,
             log,
             lock,
@@ -143,8 +147,28 @@ impl Reading {
         Some(knowledge).filter(|_| !machine.has_lost_file || self.rules == Rules::CountsLostFiles)
     }
 
+    /// Whether a leader that has missed the next anchor would answer a read with its own floor.
+    fn is_read_stale(&self, state: &State) -> bool {
+        let said = |listed: &Voter| {
+            let machine = state.machines[(0..self.size).find(|&index| voter(index) == *listed)?];
+            let is_ignored = match machine.knows {
+                Knows::Nothing => true,
+                Knows::Lock if self.successors.is_some() => self.rules == Rules::IgnoresNextVoters,
+                Knows::Lock => self.rules == Rules::IgnoresLocks,
+                Knows::Anchor => self.rules == Rules::IgnoresNewerAnchors,
+            };
+            let file =
+                if machine.has_lost_file && self.rules != Rules::CountsLostFiles { FileId(2) } else { listed.file };
+            Some(self.log.recollection(file, Some(&self.lock).filter(|_| !is_ignored)))
+        };
+        self.log.floor_by(said).is_some()
+    }
+
     /// Whether any set of the voters would confirm the stale round.
     fn is_confirmed(&self, state: &State) -> bool {
+        if self.is_read {
+            return self.is_read_stale(state);
+        }
         let said = Vec::from_iter(state.machines.iter().map(|machine| self.says(machine)));
         (0..1 << self.size).any(|set: usize| {
             let heard = said.iter().enumerate().filter(|(index, _)| set >> index & 1 == 1);
@@ -206,7 +230,9 @@ impl Model for Reading {
             Property::sometimes("a checkpoint is saved", Self::is_saved),
             Property::sometimes("a round is confirmed beside a lock", |model: &Self, state: &State| {
                 // Two voters must both confirm.
-                model.size == 2 || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
+                // A read takes all of three.
+                model.size <= 2 + usize::from(model.is_read)
+                    || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
             }),
         ]
     }
@@ -262,4 +288,19 @@ fn confirmations_meet_every_warrant_that_recover_signs_without_force() {
 #[test]
 fn two_old_disks_can_confirm_a_round_that_lacks_a_saved_checkpoint() {
     refute(Reading { max_old_disks: 2, ..Reading::new(Rules::Real, 4, None, false) }, NEVER_STALE);
+}
+
+fn read(rules: Rules, size: usize, successors: Option<&[usize]>, has_steward: bool) -> Reading {
+    Reading { is_read: true, ..Reading::new(rules, size, successors, has_steward) }
+}
+
+#[test]
+fn no_read_lacks_a_saved_checkpoint_and_each_of_its_rules_is_needed() {
+    for (size, successors) in [(2, None), (3, None), (4, None), (3, Some(&[0, 1][..])), (4, Some(SUCCESSORS))] {
+        explore(read(Rules::Real, size, successors, false));
+    }
+    for rules in [Rules::IgnoresLocks, Rules::IgnoresNewerAnchors, Rules::CountsLostFiles] {
+        refute(read(rules, 4, None, false), NEVER_STALE);
+    }
+    refute(read(Rules::IgnoresNextVoters, 4, Some(SUCCESSORS), false), NEVER_STALE);
 }

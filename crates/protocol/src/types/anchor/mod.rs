@@ -8,6 +8,7 @@ pub(crate) mod body;
 pub(crate) mod confirmation;
 pub(crate) mod guard;
 pub(crate) mod log;
+pub(crate) mod reading;
 pub(crate) mod resignation;
 pub(crate) mod trail;
 pub(crate) mod voters;
@@ -22,6 +23,7 @@ pub(crate) use self::log::{
     ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_ORDERS_SHOWN, MAX_SUPERSEDED,
 };
 pub use self::log::{AnchorError, AnchorLog, Warrant, WarrantError};
+pub use self::reading::{Floor, Recollection};
 pub use self::resignation::Resignation;
 pub(crate) use self::resignation::Resignations;
 pub use self::trail::Trail;

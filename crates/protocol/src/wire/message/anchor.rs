@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use crate::types::anchor::{
-    Anchor, AnchorBody, AnchorId, Cast, Confirmation, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT,
-    MAX_VOTERS, Nonce, Resignation, Voter, Warrant,
+    Anchor, AnchorBody, AnchorId, Cast, Confirmation, Consent, Floor, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT,
+    MAX_VOTERS, Nonce, Recollection, Resignation, Voter, Warrant,
 };
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, Rank};
@@ -48,6 +48,34 @@ pub enum AnchorMessage {
     Warrant(Warrant),
     /// Amendments that the receiver may lack.
     Amendments(Amendments),
+    /// Part of a read of the floor, with the number of the question. From version 3001.
+    Read(u64, Read),
+}
+
+/// See [`AnchorMessage::Read`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Read {
+    /// Asks the receiver, in this role, for the floor.
+    Ask(Hop),
+    /// No later one had been anchored when the question was sent.
+    Answer(Floor),
+    /// The voters' leader asks one of them what it remembers.
+    Poll,
+    /// The voter's answer.
+    Polled(Recollection),
+}
+
+/// The roles through which a question about the floor goes, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hop {
+    /// The peer whose user asks.
+    Reader,
+    /// The leader of its group.
+    GroupLeader,
+    /// A peer that knows who leads the voters.
+    Voter,
+    /// That leader.
+    Leader,
 }
 
 /// See [`AnchorMessage::Resigned`].
