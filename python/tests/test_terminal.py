@@ -127,3 +127,13 @@ def test_a_peer_that_a_thread_has_made_stores_its_state_and_the_signal_still_end
     assert process.communicate(timeout=PATIENCE_S)[0] == f"{signal.Signals[name].value} trained\n"
     assert process.returncode == -signal.Signals[name]
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
+def test_news_ends_its_lines_though_no_bar_follows(office):
+    """Or a terminal that is resized, and a container's log, would run them together."""
+    office.init(1)
+    code = "import sys, swarmstep; swarmstep.Peer(folder=sys.argv[1], listen='127.0.0.1:0').close()"
+    process, window = start_in_terminal(office, [sys.executable, "-c", code, office.first_folder])
+    office.cleanup.callback(os.close, window)
+    assert process.wait(PATIENCE_S) == 0
+    assert b" down\r\n" in os.read(window, 1 << 16)

@@ -154,7 +154,7 @@ function showTables({ contributors, contributor_count, samples_seen, checkpoints
   fillTable("checkpoints", [...checkpoints].reverse().map((saved, index) => element("tr", index ? "faint" : "",
     element("td", "", number(saved.epoch)),
     Object.assign(element("td", "hash", saved.state.slice(0, 20)), { title: saved.state }),
-    element("td", "number", index ? "superseded" : count(saved.holders, "peer")),
+    element("td", "number", index ? "for a rollback" : count(saved.holders, "peer")),
   )), "None yet. A checkpoint is saved once three voters hold it.");
 }
 

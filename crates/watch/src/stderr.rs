@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender, SyncSender};
-use std::sync::{LazyLock, Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 use std::{process, thread};
 
@@ -16,6 +16,8 @@ const MAX_WAITING: usize = 1024;
 
 /// There is one standard error, however many peers a process runs.
 pub(crate) static SCREEN: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+/// Each bar on the [`SCREEN`] keeps a clone.
+pub(crate) static BARS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
 /// Whether a write has outlasted its [`PATIENCE`], and none has ended since.
 static IS_STUCK: AtomicBool = AtomicBool::new(false);
 
@@ -35,7 +37,8 @@ fn start_writer() -> SyncSender<Job> {
     let write = move || {
         for (lines, done) in jobs {
             // Not `SCREEN.suspend`, which panics if the terminal closes while it writes.
-            let _ = match SCREEN.is_hidden() {
+            // With no bar below it, `println` would pad the line to the terminal's width, and not end it.
+            let _ = match SCREEN.is_hidden() || Arc::strong_count(&BARS) == 1 {
                 true => io::stderr().write_all(&lines),
                 false => SCREEN.println(String::from_utf8_lossy(&lines).trim_end_matches('\n')),
             };

@@ -1,8 +1,8 @@
 //! Shows a running peer on standard error: with a bar if that is a terminal, and in plain lines if not.
 
 use std::io::{self, Write};
-use std::sync::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use swarmstep_node::{Handle, Status};
 
 use crate::narrator::{Narrator, headline};
-use crate::stderr::{AboveBar, PATIENCE, SCREEN};
+use crate::stderr::{AboveBar, BARS, PATIENCE, SCREEN};
 
 const REFRESH: Duration = Duration::from_millis(200);
 const DOWNLOAD: &str = "{prefix:>18.bold} [{bar:20.cyan/blue}] {decimal_bytes} of {decimal_total_bytes}, {eta} left";
@@ -77,17 +77,17 @@ impl Drop for Terminal {
 }
 
 /// Keeps `bar` as the status wants it. A bar that is dropped clears itself.
-fn draw(bar: &mut Option<(&'static str, ProgressBar)>, status: &Status, style: Style) {
+fn draw(bar: &mut Option<(&'static str, ProgressBar, Arc<()>)>, status: &Status, style: Style) {
     let (template, position, length) = match (status.catch_up, status.progress) {
         (Some(catch_up), _) => (DOWNLOAD, catch_up.done_bytes, catch_up.total_bytes),
         _ if style == Style::Brief => return *bar = None,
         (_, Some(progress)) => (EPOCH, (progress.fraction * EPOCH_STEPS as f64) as u64, EPOCH_STEPS),
         (_, None) => (UNFORECAST, 0, 0),
     };
-    bar.take_if(|(drawn, _)| *drawn != template);
-    let (_, bar) = bar.get_or_insert_with(|| {
+    bar.take_if(|(drawn, ..)| *drawn != template);
+    let (_, bar, _) = bar.get_or_insert_with(|| {
         let look = ProgressStyle::with_template(template).expect("the templates are sound").progress_chars("=> ");
-        (template, SCREEN.add(ProgressBar::new(length).with_style(look).with_position(position)))
+        (template, SCREEN.add(ProgressBar::new(length).with_style(look).with_position(position)), Arc::clone(&BARS))
     });
     bar.set_prefix(status.phase.to_string());
     bar.set_message(headline(status));
