@@ -5,27 +5,22 @@ import codecs
 import hashlib
 import json
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import asdict
 from itertools import islice
 from pathlib import Path
-from typing import IO, NamedTuple
+from typing import IO
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import JobError
-from . import extras, options, texts
+from . import corpus, options, texts, tokenizing
 from .description import INDEX_FILE, Index, shard_name, token_bytes
-from .terminal import first_line, say, size
+from .terminal import say, size
+from .tokenizing import Tokenizer
 
 _PIECES_AT_ONCE = 64
-
-
-class Tokenizer(NamedTuple):
-    encode: Callable[[list[str]], Sequence[Sequence[int]]]
-    separator: list[int]
-    """What follows each document."""
 
 
 def main(words: list[str]) -> None:
@@ -36,18 +31,18 @@ def main(words: list[str]) -> None:
     add("--out", required=True, type=Path, metavar="DIR", help="a new folder for the shards")
     add("--length", type=options.count, default=512, metavar="TOKENS", help="of each row [default: 512]")
     add("--shard-size", type=options.room, default="2MB", metavar="SIZE", help="[default: 2MB]")
-    add("--encoding", type=_encoding, help="of files with no byte order mark, such as cp1252 [default: UTF-8 or 16]")
+    add("--encoding", type=_encoding, help="of files that are not UTF-8 and have no byte order mark, such as cp1252")
     given = parser.parse_args(words)
     if given.length < 2:
         parser.error("a row needs at least two tokens")
     if given.out.exists() and any(given.out.iterdir()):
         raise JobError(f"{given.out} is not empty, and a run may need what is in it: give --out a new folder")
 
-    files, tokenizer = texts.files(given.text), _tokenizer(given.tokenizer)
+    files, tokenizer = corpus.files(given.text), tokenizing.named(given.tokenizer)
     given.out.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryFile(dir=given.out) as scratch:
-        pieces = (piece for file in files for piece in texts.pieces(file, given.encoding))
-        tokens, largest = _tokenize(pieces, tokenizer, scratch)
+        tokens, largest = _tokenize(_read(files, given.encoding), tokenizer, scratch)
+        tokenizer.finish()
         if tokens < given.length:
             raise JobError(f"the text has {tokens} tokens, which is less than one row of {given.length}")
         rows = np.memmap(scratch, np.uint32, "r", shape=(tokens // given.length, given.length))
@@ -63,23 +58,25 @@ def main(words: list[str]) -> None:
 
 def _encoding(name: str) -> str:
     try:
+        # This refuses the codecs that are not for text, such as hex.
+        "a".encode(name)
         return codecs.lookup(name).name
     except LookupError as error:
         raise argparse.ArgumentTypeError(str(error)) from None
 
 
-def _tokenizer(name: str) -> Tokenizer:
-    if name == "bytes":
-        return Tokenizer(lambda pieces: [piece.encode() for piece in pieces], list(b"\n"))
-    extras.require("transformers")
-    from transformers import AutoTokenizer
-
-    try:
-        loaded = AutoTokenizer.from_pretrained(name, trust_remote_code=False)
-    except Exception as error:  # The hub's client and the tokenizers have no common kind of error.
-        raise JobError(f"cannot load the tokenizer {name}: {first_line(error)}") from error
-    separator = [] if loaded.eos_token_id is None else [loaded.eos_token_id]
-    return Tokenizer(lambda pieces: loaded(pieces, add_special_tokens=False, verbose=False)["input_ids"], separator)
+def _read(files: list[Path], encoding: str | None) -> Iterator[tuple[str, bool]]:
+    """The pieces of all files. Says how much that was, and which files are copies."""
+    letters, documents, first_with = 0, 0, dict[bytes, Path]()
+    for file in files:
+        digest, letters_before = hashlib.sha256(), letters
+        for text, ends in texts.pieces(file, encoding):
+            digest.update(text.encode())
+            letters, documents = letters + len(text), documents + ends
+            yield text, ends
+        if letters > letters_before and (first := first_with.setdefault(digest.digest(), file)) != file:
+            say(f"Note: {file} has the same text as {first}, so the shards have it twice.")
+    say(f"Read {letters:,} letters in {documents:,} documents, from {len(files):,} files.")
 
 
 def _tokenize(pieces: Iterator[tuple[str, bool]], tokenizer: Tokenizer, out: IO[bytes]) -> tuple[int, int]:

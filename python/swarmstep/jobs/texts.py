@@ -4,13 +4,15 @@ import codecs
 import gzip
 import io
 import json
+import re
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TextIO
 
 from ..errors import JobError
+from .terminal import say
 
 SUFFIXES = (".txt", ".md", ".jsonl")
 """The files that are taken from a folder. Each may also end in .gz."""
@@ -23,64 +25,72 @@ _MARKS = {
     codecs.BOM_UTF16_BE: "utf-16",
     codecs.BOM_UTF8: "utf-8-sig",
 }
+_WIDE = ("utf-16", "utf-32")
+_CONTROL_CODE = re.compile("[\x01-\x08\x0e-\x1f\x7f-\x9f]")
+_MOST_CONTROL_CODES = 0.01
+_HALF_A_LETTER = re.compile("[\ud800-\udfff]")
+_ADVICE = "if it is text, save it as UTF-8, or give `shard` its --encoding, such as cp1252 or utf-16-le"
 
 
-def files(paths: Iterable[Path]) -> list[Path]:
-    """These files, and the text files in these folders, each once."""
-    found: dict[Path, Path] = {}
-    for path in paths:
-        if not path.exists():
-            raise JobError(f"there is no {path}")
-        inside = sorted(it for it in path.rglob("*") if it.is_file() and _is_text(it)) if path.is_dir() else [path]
-        if not inside:
-            raise JobError(f"{path} has no file that ends in {' or '.join(SUFFIXES)}: name the files themselves")
-        found |= {file.resolve(): file for file in inside}
-    return list(found.values())
-
-
-def _name(path: Path) -> str:
-    return path.name.lower().removesuffix(".gz")
-
-
-def _is_text(path: Path) -> bool:
-    return _name(path).endswith(SUFFIXES) and not path.name.startswith(".")
+def suffix(path: Path) -> str:
+    return Path(path.name.lower().removesuffix(".gz")).suffix
 
 
 @contextmanager
 def opened(path: Path, encoding: str | None = None) -> Iterator[TextIO]:
-    """`encoding` is for a file that has no byte order mark."""
+    """`encoding` is for a file that has no byte order mark, and is not UTF-8."""
     try:
         with path.open("rb") as file:
             data = gzip.GzipFile(fileobj=file) if file.peek(2).startswith(b"\x1f\x8b") else file
-            encoding = _encoding(data.peek(4096), encoding)
+            start = data.peek(4)
+            if marked := next((name for mark, name in _MARKS.items() if start.startswith(mark)), None):
+                encoding = marked
+            elif encoding is None or (file.seekable() and _is_utf8(data, path, encoding)):
+                encoding = "utf-8"
             with io.TextIOWrapper(data, encoding) as text:
                 yield text
     except UnicodeError as error:
-        raise JobError(f"{path} is not text in {encoding}: save it as UTF-8") from error
+        raise JobError(f"{path} is not text in {encoding}: {_ADVICE}") from error
     except (OSError, EOFError, zlib.error) as error:
         raise JobError(f"cannot read {path}: {getattr(error, 'strerror', None) or error}") from error
 
 
-def _encoding(start: bytes, given: str | None) -> str:
-    if known := next((name for mark, name in _MARKS.items() if start.startswith(mark)), given):
-        return known
-    # In UTF-16 every blank, digit and line end has a zero byte, and always on the same side.
-    even, odd = start[::2].count(0), start[1::2].count(0)
-    if abs(even - odd) > len(start) / 100:
-        return "utf-16-be" if even > odd else "utf-16-le"
-    return "utf-8"
+def _is_utf8(data: io.BufferedIOBase, path: Path, named: str) -> bool:
+    """Whether a file is UTF-8, which the `named` encoding would garble. Raises if it is so but for some bytes."""
+    blocks = iter(lambda: data.read(_BLOCK_LETTERS), b"")
+    sound, broken, has_control_codes = 0, 0, False
+    for text in codecs.iterdecode(blocks, "utf-8", "surrogateescape"):
+        flaws = len(_HALF_A_LETTER.findall(text))
+        sound, broken = sound + len(text) - len(text.encode("ascii", "ignore")) - flaws, broken + flaws
+        has_control_codes |= "\0" in text or _has_many(len(_CONTROL_CODE.findall(text)), len(text))
+    data.seek(0)
+    if has_control_codes and named.startswith(_WIDE):
+        return False
+    if 0 < broken < sound:
+        raise JobError(f"{path} is UTF-8 but for {broken:,} of its bytes, so no one encoding reads it: mend those")
+    if broken and named.startswith(_WIDE):
+        raise JobError(f"{path} is not UTF-8, and in {named} it has no blank and no line end: save it as UTF-8")
+    # In an older encoding, ASCII is itself.
+    return sound > broken or named.startswith(_WIDE)
+
+
+def _has_many(control_codes: int, letters: int) -> bool:
+    # One alone may be the mark that ends a file of DOS.
+    return control_codes > max(1, _MOST_CONTROL_CODES * letters)
 
 
 def pieces(path: Path, encoding: str | None = None) -> Iterator[tuple[str, bool]]:
     """A file's text in pieces, each with whether it ends a document. A file is one document, or in .jsonl a line is."""
     with opened(path, encoding) as file:
-        if _name(path).endswith(".jsonl"):
+        if suffix(path) == ".jsonl":
             for number, line in enumerate(file, 1):
                 if record := line.lstrip("\ufeff").strip():
                     yield _text_of(record, f"{path}, line {number}"), True
             return
-        rest = ""
+        rest, letters, control_codes = "", 0, 0
         while block := file.read(_BLOCK_LETTERS):
+            _refuse_nul(block, str(path))
+            letters, control_codes = letters + len(block), control_codes + len(_CONTROL_CODE.findall(block))
             # Files that were joined have marks in their middle.
             text = rest + block.replace("\ufeff", "")
             # Tokenizers take a blank with the word after it.
@@ -89,12 +99,23 @@ def pieces(path: Path, encoding: str | None = None) -> Iterator[tuple[str, bool]
                 cut = len(text)
             yield text[:cut], False
             rest = text[cut:]
+        if _has_many(control_codes, letters):
+            raise JobError(f"{path} has {control_codes:,} control codes in {letters:,} letters: {_ADVICE}")
         yield rest, True
 
 
+def _refuse_nul(text: str, place: str) -> None:
+    """UTF-16 with no mark, and an archive, can be valid UTF-8."""
+    if "\0" in text:
+        raise JobError(f"{place} has zero bytes: unpack it if it is an archive, and {_ADVICE}")
+
+
 def _text_of(record: str, place: str) -> str:
+    _refuse_nul(record, place)
     try:
-        text: str = json.loads(record)["text"].encode(errors="replace").decode()
-    except (AttributeError, KeyError, TypeError, ValueError):
+        text, halves = _HALF_A_LETTER.subn("?", json.loads(record)["text"])
+    except (KeyError, TypeError, ValueError):
         raise JobError(f'{place}: each line must be like {{"text": "..."}}') from None
-    return text.replace("\r\n", "\n")
+    if halves:
+        say(f"Note: {place} has half of a surrogate pair, which becomes a question mark.")
+    return text.replace("\r\n", "\n").replace("\r", "\n")
