@@ -2,11 +2,15 @@
 
 import gzip
 import json
+import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
+from runs import PATIENCE_S
 from swarmstep.errors import JobError
 from swarmstep.jobs import cache, shard, texts
 from swarmstep.jobs.cache import Shards
@@ -51,7 +55,9 @@ def test_the_shards_hold_every_row_once_in_a_shuffled_order(tmp_path):
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"])
 def test_text_gives_the_same_shards_however_it_was_saved(tmp_path, encoding):
     saved = TEXT.replace("\n", "\r\n").encode(encoding)
-    assert make(tmp_path / "a") == make(tmp_path / "b", saved) == make(tmp_path / "c", gzip.compress(saved))
+    named = [f"--encoding={encoding}"] if encoding.endswith("e") else []
+    plain, packed = make(tmp_path / "b", saved, *named), make(tmp_path / "c", gzip.compress(saved), *named)
+    assert make(tmp_path / "a") == plain == packed
 
 
 def test_text_in_an_older_encoding_is_refused_unless_that_is_named(tmp_path):
@@ -97,7 +103,67 @@ def test_a_missing_or_damaged_shard_costs_only_its_rows_and_is_tried_again(tmp_p
     monkeypatch.setattr(cache.time, "monotonic", lambda: 0.0)
     shards = Shards(index, [str(tmp_path / "nowhere"), url], tmp_path / "cache", 10_000)
     assert [row for row in range(index.rows) if shards.rows([row]) is None] == list(range(10, 40))
-    assert len(asked) == 10 and capsys.readouterr().err.count("Leaving out the rows") == 1
+    assert len(asked) == 10
+    monkeypatch.setattr(cache.random, "randrange", lambda *_: 5)
+    assert all(shards.rows([row]) is None and not shards.is_outage() for row in range(10, 40))
+    assert len(asked) == 16 and capsys.readouterr().err.count("Leaving out the rows") == 1
     missing.write_bytes(whole)
     monkeypatch.setattr(cache.time, "monotonic", lambda: 10.0)
     assert shards.rows([10]) is not None
+
+
+def test_the_cache_is_trimmed_at_the_start_and_never_of_other_files(tmp_path, server):
+    index, folder = make(tmp_path), tmp_path / "cache"
+    folder.mkdir()
+    (others := folder / f"{'0' * 64}.tokens").write_bytes(bytes(1000))
+    assert Shards(index, [server[0]], folder, 500).rows(range(index.rows)) is not None and others.exists()
+    Shards(index, [server[0]], folder, 200)
+    assert sorted(it.stat().st_size for it in folder.iterdir()) == [160, 1000]
+
+
+def test_a_users_own_shards_are_not_taken_for_the_cache(tmp_path):
+    assert cache.folder_in(tmp_path, []) == tmp_path / "shards" != cache.folder_in(tmp_path, [f"{tmp_path}/shards"])
+    make(tmp_path)
+    assert (tmp_path / "out").rename(tmp_path / "shards") != cache.folder_in(tmp_path, [])
+
+
+def test_a_server_whose_shards_are_all_damaged_is_asked_ever_more_rarely(tmp_path, server, monkeypatch):
+    (url, asked), index = server, make(tmp_path)
+    whole = {path: path.read_bytes() for path in (tmp_path / "out").glob("*.tokens")}
+    for path in whole:
+        path.write_bytes(bytes(160))
+    shards = Shards(index, [url], tmp_path / "cache", 10_000)
+    for second in range(3600):
+        monkeypatch.setattr(cache.time, "monotonic", partial(float, second))
+        assert shards.rows([second % 10 * 10]) is None and shards.is_outage()
+    assert len(asked) < 30
+    for path, data in whole.items():
+        path.write_bytes(data)
+    monkeypatch.setattr(cache.time, "monotonic", lambda: 4200.0)
+    assert shards.rows(range(index.rows)) is not None
+
+
+def test_a_url_may_have_blanks_accents_and_a_query(tmp_path, server):
+    (url, asked), index = server, make(tmp_path)
+    (tmp_path / "out/my bücher").symlink_to(tmp_path / "out")
+    assert Shards(index, [f"{url}my bücher/?sig=a%2Bb"], tmp_path / "cache", 0).rows([0]) is not None
+    assert asked == [f"/my%20b%C3%BCcher/{index.file_name(0)}?sig=a%2Bb"]
+
+
+def test_a_server_whose_headers_never_end_is_given_up(tmp_path, monkeypatch):
+    index, is_over = make(tmp_path), threading.Event()
+    monkeypatch.setattr("swarmstep.jobs.sources._SILENCE_S", 0.5)
+
+    def drip():
+        with suppress(OSError), listener.accept()[0] as line:
+            line.sendall(b"HTTP/1.0 200 OK\r\nWait: ")
+            while not is_over.wait(0.01):
+                line.sendall(b".")
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=drip, daemon=True).start()
+        shards = Shards(index, [f"http://127.0.0.1:{listener.getsockname()[1]}", f"{tmp_path}/out"], None, 0)
+        try:
+            assert ThreadPoolExecutor().submit(shards.rows, [0]).result(PATIENCE_S) is not None
+        finally:
+            is_over.set()

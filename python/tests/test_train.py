@@ -249,8 +249,8 @@ def test_shards_that_do_not_suit_the_model_are_refused(materials, change, words)
 
 def test_a_config_cannot_name_code():
     own = {"auto_map": {"AutoModelForCausalLM": "own.Model"}, "attn_implementation": "./own-kernel"}
-    model = models.build(models.configure(CONFIG | own | {"inner": [own | {"kept": 1}]}))
-    assert "own" not in repr(vars(model.config)) and model.config.inner == [{"kept": 1}]
+    model = models.build(models.configure(CONFIG | own | {"inner": [own], "kept": 1}))
+    assert "own" not in repr(vars(model.config)) and model.config.kept == 1
     with pytest.raises(JobError, match="own code is never run"):
         models.configure(own | {"model_type": "own"})
 
@@ -264,6 +264,14 @@ def test_the_batch_size_follows_the_memory_and_a_machine_that_will_not_do_is_tol
         machine.find_batch_size(model, 16, 1000, 64)
     with pytest.raises(JobError, match=r"needs 120\.0 TB of memory.*swarmstep join"):
         machine.room_for_batches(torch.device("cpu"), 10**13, 0)
+
+
+def test_a_slow_first_pass_does_not_make_the_batches_small(monkeypatch):
+    model, warmed = models.build(models.configure(CONFIG)), set()
+    model.register_forward_hook(lambda *_: warmed.add("forward"))
+    model.lm_head.weight.register_hook(lambda _: warmed.add("backward"))
+    monkeypatch.setattr(machine, "time", mock.Mock(monotonic=lambda: 5.0 * len(warmed)))
+    assert machine.find_batch_size(model, 16, 1 << 30, 64) == 8
 
 
 def test_chosen_hours_may_cross_midnight():

@@ -21,7 +21,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use self::caps::Caps;
-pub use self::caps::Limits;
+pub use self::caps::{Given, Limits};
 use crate::Failure;
 
 /// How often the wish to leave is looked for.
@@ -73,17 +73,16 @@ impl Command {
         print_warnings();
         let invitation = find_invitation(self.invitation.as_deref())?;
         let folder = self.dir.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok)?;
-        let caps = self.caps.or_kept_in(&folder)?;
-        let usual = Config::new(&folder, invitation);
+        let caps = self.caps.given(self.no_upnp).or_kept_in(&folder)?;
+        let mut usual = Config::new(&folder, invitation);
+        caps.apply_to(&mut usual);
+        // The start says what is wrong with the folder.
+        let _ = caps.keep_before_start(&usual);
         let config = Config {
             listen: self.listen.unwrap_or(usual.listen),
             public_address: self.public_address,
             bootstrap: look_up(&self.peers)?,
             mark_places: disk::usual_mark_places(&folder),
-            upnp: !self.no_upnp,
-            max_upload_bytes_per_s: caps.max_upload_bytes_per_s,
-            max_monthly_bytes: caps.max_monthly_bytes,
-            history_bytes: caps.history_bytes.unwrap_or(usual.history_bytes),
             slow_link_patience: usual.slow_link_patience.filter(|_| !self.keep_trying),
             ..usual
         };
@@ -99,7 +98,7 @@ impl Command {
         let port = node.listen_address().port();
         say(format!("Listening on TCP port {port}. The dashboard is at {} and Ctrl-C leaves.", page.url()));
         let terminal = Terminal::start(node.handle(), Style::Full)?;
-        let ending = wait(node, &interrupted);
+        let ending = wait(node, &interrupted, disk::is_run_closed(&folder));
         drop(terminal);
         say(match ending.transpose()? {
             Some(()) => "Left the swarm. The same command takes up where this left off.",
@@ -122,7 +121,7 @@ pub fn print_warnings() {
 }
 
 /// How the node ended, or `None` if it was too slow to leave.
-fn wait(node: Node, interrupted: &AtomicBool) -> Option<Result<(), StopError>> {
+fn wait(node: Node, interrupted: &AtomicBool, is_run_closed: bool) -> Option<Result<(), StopError>> {
     let (peer, (tell, told)) = (node.handle(), mpsc::sync_channel(1));
     thread::spawn(move || tell.send(node.wait()));
     let mut asked_at: Option<Instant> = None;
@@ -130,7 +129,8 @@ fn wait(node: Node, interrupted: &AtomicBool) -> Option<Result<(), StopError>> {
         if let Ok(ending) = told.recv_timeout(POLL) {
             return Some(ending);
         }
-        let is_over = peer.finish().is_some_and(|finish| finish != Finish::Stay);
+        let is_over =
+            peer.finish().is_some_and(|finish| finish != Finish::Stay) || is_run_closed && peer.waiting().is_some();
         if asked_at.is_none() && (is_over || interrupted.load(Relaxed)) {
             if is_over {
                 say("The run is over, and needs this peer no longer. Thank you.");

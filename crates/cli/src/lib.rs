@@ -27,7 +27,7 @@ use std::process::ExitCode;
 
 pub use allocator::share_one_pool;
 use clap::{Parser, Subcommand};
-pub use join::{LEAVING_LIMIT, Limits, print_warnings};
+pub use join::{Given, LEAVING_LIMIT, Limits, print_warnings};
 use swarmstep_watch::AboveBar;
 
 /// Trains one model on a swarm of volunteers' machines, with no central server.

@@ -109,6 +109,11 @@ impl Handle {
         Status { cpu: self.counters.cpu(), ..self.board.status() }
     }
 
+    /// Says whether the trainer computes nothing for now, as when it is paused, so that the status does not blame it.
+    pub fn set_resting(&self, rests: bool) {
+        self.board.trainer_rests.store(rests, std::sync::atomic::Ordering::Relaxed);
+    }
+
     /// Counts a batch that the trainer has dropped for a reason of its own, so that the status shows it.
     pub fn count_dropped(&self, reason: DropReason) {
         self.board.trainers_drops().count(reason);

@@ -12,4 +12,4 @@ pub use choice::{
 pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};
 pub use init::{Founded, InitError, init};
-pub use recipe::{Flaw, JobPreparer, Recipe, RecipeError, prepare_jobs_with};
+pub use recipe::{Flaw, JobChecker, JobPreparer, Recipe, RecipeError, prepare_jobs_with};

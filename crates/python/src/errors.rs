@@ -14,6 +14,7 @@ pyo3::import_exception!(swarmstep.errors, MonthlyCapError);
 pyo3::import_exception!(swarmstep.errors, NoRouteError);
 pyo3::import_exception!(swarmstep.errors, ProtocolVersionError);
 pyo3::import_exception!(swarmstep.errors, RevokedError);
+pyo3::import_exception!(swarmstep.errors, RunEndedError);
 pyo3::import_exception!(swarmstep.errors, StoppedError);
 
 pub fn of_join(error: &JoinError) -> PyErr {

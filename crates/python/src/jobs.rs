@@ -6,12 +6,13 @@ use std::path::{self, PathBuf};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde_json::json;
-use swarmstep::Limits;
-use swarmstep_node::{Config, Node, disk, find_invitation, look_up};
+use swarmstep::{Given, Limits};
+use swarmstep_node::{Config, MonthlyCap, Node, disk, find_invitation, look_up};
 use swarmstep_organiser::{Estimate, USUAL_OWNERS, memory_bytes};
+use swarmstep_protocol::Charter;
 use swarmstep_tensor::Hash;
 
-use crate::{errors, patience};
+use crate::{describe, errors, patience};
 
 /// As JSON: the run's job, who signed it, and what taking part costs. The charter's signature has been checked.
 /// Nothing is written, and no peer is started.
@@ -28,7 +29,8 @@ pub fn preview(
     let mut config = Config::new(path::absolute(folder)?, invitation);
     config.listen = listen.map(str::parse).transpose().map_err(bad_value)?.unwrap_or(config.listen);
     let peers = peers.iter().map(|peer| peer.parse().map_err(bad_value)).collect::<PyResult<Vec<_>>>()?;
-    let caps = Limits::kept_in(&config.folder).map_err(errors::of_folder)?;
+    let caps = Given::default().or_kept_in(&config.folder).map_err(errors::of_folder)?;
+    caps.apply_to(&mut config);
     // Looking for the run may use the DHT already.
     if let Some(notice) = swarmstep_node::rendezvous::notice(&config) {
         let _ = writeln!(io::stderr(), "{notice}");
@@ -51,9 +53,39 @@ pub fn preview(
             "epoch_bytes": estimate.mean_bytes(),
             "monthly_bytes": estimate.monthly(estimate.mean_bytes()),
             "max_monthly_bytes": caps.max_monthly_bytes,
+            "is_closed": disk::is_run_closed(&config.folder),
         });
         Ok(preview.to_string())
     })?
+}
+
+/// Has the folder remember what was given. Gives whether it does, and the cache's size if one was ever set.
+#[pyfunction]
+pub fn keep_limits(
+    invitation: Option<&str>,
+    folder: PathBuf,
+    max_upload_bytes_per_s: Option<u64>,
+    max_monthly_bytes: Option<u64>,
+    history_bytes: Option<u64>,
+    cache_bytes: Option<u64>,
+    no_upnp: bool,
+) -> PyResult<(bool, Option<u64>)> {
+    let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
+    let given = Given { max_upload_bytes_per_s, max_monthly_bytes, history_bytes, cache_bytes, no_upnp };
+    let limits = given.or_kept_in(&folder).map_err(errors::of_folder)?;
+    Ok((limits.keep_before_start(&Config::new(folder, invitation)).map_err(errors::of_folder)?, limits.cache_bytes))
+}
+
+/// Whether the peer of `folder` has used up this month's data under such a cap.
+#[pyfunction]
+pub fn is_cap_reached(folder: PathBuf, cap_bytes: u64) -> bool {
+    MonthlyCap::is_reached(&folder, cap_bytes)
+}
+
+/// Replaces a small file, so that a crash leaves the old one or the new.
+#[pyfunction]
+pub fn replace_file(path: PathBuf, text: &str) -> PyResult<()> {
+    disk::write_secret(&path, text.as_bytes()).map_err(errors::of_folder)
 }
 
 /// The folder of the one run that this user has joined.
@@ -79,6 +111,15 @@ pub fn parse_cap(text: &str, is_speed: bool) -> PyResult<u64> {
 pub fn prepare(request: &str) -> Result<String, String> {
     Python::attach(|py| py.import("swarmstep.jobs.prepare")?.call_method1("answer", (request,))?.extract::<String>())
         .map_err(|error: PyErr| error.to_string())
+}
+
+/// A [`swarmstep_organiser::JobChecker`].
+pub fn check(charter: &Charter) -> Result<(), String> {
+    let texts = (charter.clauses.job.as_deref(), describe::run(charter));
+    Python::attach(|py| {
+        let checked = py.import("swarmstep.jobs.prepare").and_then(|it| it.call_method1("check_tensors", texts));
+        checked.map(drop).map_err(|error| error.value(py).to_string())
+    })
 }
 
 fn bad_value(error: impl std::fmt::Display) -> PyErr {

@@ -36,7 +36,7 @@ const PYTHON_STACK_BYTES: usize = 8 << 20;
 /// Carries out a command line, and gives its exit code.
 #[pyfunction]
 fn command(py: Python<'_>, arguments: Vec<OsString>) -> u8 {
-    swarmstep_organiser::prepare_jobs_with(jobs::prepare);
+    swarmstep_organiser::prepare_jobs_with(jobs::prepare, jobs::check);
     let code = py.detach(|| swarmstep::run(arguments));
     (0..u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(u8::MAX)
 }
@@ -71,7 +71,7 @@ mod _core {
     #[pymodule_export]
     use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
-    use crate::jobs::{default_folder, parse_cap, preview, status_of};
+    use crate::jobs::{default_folder, is_cap_reached, keep_limits, parse_cap, preview, replace_file, status_of};
     #[pymodule_export]
     use crate::node::PyNode;
     #[pymodule_export]

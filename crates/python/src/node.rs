@@ -3,7 +3,6 @@
 use std::collections::HashSet;
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroU64;
 use std::path::{self, Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,7 +11,7 @@ use std::time::{Duration, Instant};
 use numpy::PyReadonlyArray1;
 use pyo3::exceptions::{PyKeyboardInterrupt, PySystemExit, PyValueError};
 use pyo3::prelude::*;
-use swarmstep::{LEAVING_LIMIT, Limits};
+use swarmstep::{Given, LEAVING_LIMIT};
 use swarmstep_node::status::{DropReason, Phase};
 use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
 use swarmstep_protocol::{Computed, Finish, Rows, Unsound, Update, Weight};
@@ -40,6 +39,8 @@ pub struct PyNode {
     life: Life,
     search_patience: Duration,
     no_route: JoinError,
+    /// Whether it had seen the run closed before this start.
+    is_run_closed: bool,
     /// When it was first told to leave in a hurry.
     hurried_at: OnceLock<Instant>,
     /// Whether Ctrl-C ended its last wait. A loop that catches that and leaves is in a hurry too.
@@ -76,30 +77,30 @@ impl PyNode {
         // The loop may change its directory later.
         let mut config = Config::new(path::absolute(folder)?, invitation);
         config.mark_places = disk::usual_mark_places(&config.folder);
+        let given =
+            Given { max_upload_bytes_per_s, max_monthly_bytes, history_bytes, cache_bytes: None, no_upnp: !upnp };
+        let caps = given.or_kept_in(&config.folder).map_err(errors::of_folder)?;
+        caps.apply_to(&mut config);
         config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
         config.public_address =
             py.detach(|| public_address.map(swarmstep_node::look_up_own)).transpose().map_err(bad_value)?;
         let peers = peers.iter().map(|peer| peer.parse().map_err(bad_value)).collect::<PyResult<Vec<_>>>()?;
         config.bootstrap = patience::in_background(py, move || look_up(&peers))?.map_err(bad_value)?;
-        let kept = Limits::kept_in(&config.folder).map_err(errors::of_folder)?;
-        let caps = Limits {
-            max_upload_bytes_per_s: max_upload_bytes_per_s.map_or(kept.max_upload_bytes_per_s, NonZeroU64::new),
-            max_monthly_bytes: max_monthly_bytes.or(kept.max_monthly_bytes).filter(|&cap| cap > 0),
-            history_bytes: history_bytes.or(kept.history_bytes),
-        };
-        config.history_bytes = caps.history_bytes.unwrap_or(config.history_bytes);
-        (config.max_upload_bytes_per_s, config.max_monthly_bytes) =
-            (caps.max_upload_bytes_per_s, caps.max_monthly_bytes);
         let patience = patience_s.map(|seconds| Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX));
-        (config.upnp, config.slow_link_patience) = (upnp, patience.or(config.slow_link_patience));
+        config.slow_link_patience = patience.or(config.slow_link_patience);
         let search_patience = patience.unwrap_or(config.search_patience);
         config.search_patience = search_patience;
-        let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
+        let life = patience::in_background(py, move || {
+            // The start says what is wrong with the folder.
+            let _ = caps.keep_before_start(&config);
+            Life::start(config, keep_parameters, show_progress)
+        })?;
         let life = life.map_err(|error| errors::of_start(&error))?;
         if let Err(error) = caps.keep_in(&life.folder) {
             let _ = AboveBar.write_all(format!("Give these limits again at the next start: {error}\n").as_bytes());
         }
         Ok(Self {
+            is_run_closed: disk::is_run_closed(&life.folder),
             life,
             search_patience,
             no_route,
@@ -172,6 +173,9 @@ impl PyNode {
             }
             if let Some(turn) = finish.and_then(|_| life.desk.last_turn()) {
                 return Some(Ok(turn));
+            }
+            if self.is_run_closed && life.handle.waiting().is_some() {
+                return Some(Err(errors::RunEndedError::new_err("the run is closed, and its other peers have left")));
             }
             let has_state = life.desk.papers().has_state();
             if has_state || life.handle.status().phase != Phase::Searching {
@@ -290,6 +294,11 @@ impl PyNode {
         let dropped = Computed { unsound: Some(unsound), ..Computed::default() };
         self.running()?.desk.answer(|_, _| (dropped, Default::default()));
         Ok(())
+    }
+
+    /// Says whether the loop computes nothing for now.
+    fn set_resting(&self, rests: bool) -> PyResult<()> {
+        self.life().map(|life| life.handle.set_resting(rests))
     }
 
     /// Counts a batch that the loop has dropped. `reason` is as a status spells it.

@@ -1,122 +1,163 @@
 """A job's rows, from shards that are fetched when they are needed, checked by their hashes, and cached."""
 
 import functools
-import hashlib
-import http.client
+import random
 import time
-import urllib.request
+from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .description import Index, shard_name, token_bytes
-from .terminal import first_line, say
+from .description import INDEX_FILE, Index, shard_name, token_bytes
+from .sources import Unavailable, is_url, read
+from .terminal import say
 
 _SHARDS_IN_MEMORY = 4
-_SILENCE_S = 20
-_SLOWEST_BYTES_PER_S = 10_000
 _FIRST_RETRY_S, _LAST_RETRY_S = 5.0, 600.0
+_FREE_FAILURES_OF_A_SERVER = 3
+"""A sound server may lack a few shards."""
 _BETWEEN_WARNINGS_S = 60
 
 
-class _Unavailable(Exception):
-    """A shard cannot be had now."""
+@dataclass
+class _Backoff:
+    """A wait that doubles with each failure in a row."""
+
+    free_failures: int = 0
+    wait_s: float = _FIRST_RETRY_S
+    until: float = 0.0
+
+    def fail(self) -> None:
+        self.free_failures -= 1
+        if self.free_failures < 0:
+            self.until, self.wait_s = time.monotonic() + self.wait_s, min(2 * self.wait_s, _LAST_RETRY_S)
+
+    def is_over(self) -> bool:
+        return time.monotonic() >= self.until
 
 
-def is_url(source: str) -> bool:
-    return source.lower().startswith(("http://", "https://"))
+def folder_in(peers_folder: Path, sources: Sequence[str]) -> Path:
+    """Where a peer keeps its downloads. That is never among shards that the user has made, or has named as a source."""
+    usual = peers_folder / "shards"
+    is_source = any(not is_url(it) and Path(it).resolve() == usual.resolve() for it in sources)
+    return peers_folder / "downloaded-shards" if is_source or (usual / INDEX_FILE).exists() else usual
 
 
 class Shards:
     """Reads from the first source that has a shard intact. Downloads stay in `folder`, up to `limit_bytes` of them."""
 
-    def __init__(self, index: Index, sources: Sequence[str], folder: Path, limit_bytes: int) -> None:
+    def __init__(self, index: Index, sources: Sequence[str], folder: Path | None, limit_bytes: int) -> None:
         self._index, self._sources, self._folder, self._limit_bytes = index, sources, folder, limit_bytes
+        self._names = set(map(shard_name, index.hashes))
         self._shard = functools.lru_cache(_SHARDS_IN_MEMORY)(self._load)
-        # For each shard that no source had: when to try again, and how long that wait is.
-        self._retries: dict[int, tuple[float, float]] = {}
-        self._quiet_until = 0.0
+        self._failing_shards = defaultdict[int, _Backoff](_Backoff)
+        self._failing_servers = defaultdict[str, _Backoff](lambda: _Backoff(_FREE_FAILURES_OF_A_SERVER))
+        self._probes = _Backoff()
+        # What last went wrong with each source.
+        self._problems: dict[str, str] = {}
+        # The shard for which `rows` last failed, and those that failed while others could be had.
+        self._wanted, self._lost = 0, set[int]()
+        self._quiet_until = defaultdict[str, float](float)
+        self._trim(limit_bytes)
 
     def rows(self, numbers: Sequence[int]) -> NDArray[np.int64] | None:
         """These rows, or `None` if one is in a shard that cannot be had now."""
-        index, kind = self._index, f"<u{token_bytes(self._index.largest_token)}"
-        places = [divmod(number, index.rows_per_shard) for number in numbers]
-        try:
-            rows = [
-                np.frombuffer(self._shard(at), kind, index.tokens_per_row, row * index.row_bytes) for at, row in places
-            ]
-        except _Unavailable:
-            return None
+        index, kind, rows = self._index, f"<u{token_bytes(self._index.largest_token)}", []
+        for shard, row in (divmod(number, index.rows_per_shard) for number in numbers):
+            try:
+                rows.append(np.frombuffer(self._shard(shard), kind, index.tokens_per_row, row * index.row_bytes))
+            except Unavailable:
+                self._wanted = shard
+                return None
         return np.array(rows, np.int64)
 
+    def is_outage(self) -> bool:
+        """After `rows` has failed: whether to wait for them, since no other shard can be fetched either. Says which.
+
+        To leave rows out in an outage would use up the pass, and so train on the cached ones again and again.
+        """
+        shard = self._wanted
+        name = f"shard {self._index.hashes[shard]:.8}"
+        if shard not in self._lost and self._has_another(shard):
+            # The outage may have ended just now.
+            self._failing_shards.pop(shard, None)
+            with suppress(Unavailable):
+                self._fetch(shard, self._sources)
+                return True
+            self._lost.add(shard)
+        if shard not in self._lost:
+            self._warn("Waiting for", f"{name}, as no text can be fetched")
+            return True
+        self._warn("Leaving out the rows of", f"{name} for now, which makes {len(self._lost)} of {len(self._names)}")
+        return False
+
+    def _has_another(self, shard: int) -> bool:
+        """Tries one at random. A folder beside the run's own sources is not asked, as it may have only a part."""
+        count = len(self._index.hashes)
+        if count == 1 or not self._probes.is_over():
+            return False
+        places = [it for it in self._sources if is_url(it)] or self._sources[-1:]
+        try:
+            self._fetch((shard + random.randrange(1, count)) % count, places)
+        except Unavailable:
+            self._probes.fail()
+            return False
+        self._probes = _Backoff()
+        return True
+
+    def _warn(self, action: str, subject: str) -> None:
+        if (now := time.monotonic()) >= self._quiet_until[action]:
+            self._quiet_until[action] = now + _BETWEEN_WARNINGS_S
+            problems = "; ".join(f"{source}: {problem}" for source, problem in self._problems.items())
+            say(f"{action} {subject} ({problems}). If it goes on, tell the organiser.")
+
     def _load(self, shard: int) -> bytes:
-        retry_at, wait_s = self._retries.get(shard, (0.0, _FIRST_RETRY_S / 2))
-        if time.monotonic() < retry_at:
-            raise _Unavailable
-        cached = self._folder / self._index.file_name(shard)
-        with suppress(_Unavailable):
-            data = _read(self._index, shard, str(self._folder))
-            with suppress(OSError):
-                cached.touch()
-            return data
-        problems = []
-        for source in self._sources:
+        if shard in self._failing_shards and not self._failing_shards[shard].is_over():
+            raise Unavailable
+        if self._folder is not None:
+            with suppress(Unavailable):
+                data = read(self._index, shard, str(self._folder))
+                with suppress(OSError):
+                    (self._folder / self._index.file_name(shard)).touch()
+                return data
+        return self._fetch(shard, [it for it in self._sources if self._failing_servers[it].is_over()])
+
+    def _fetch(self, shard: int, sources: Sequence[str]) -> bytes:
+        for source in sources:
             try:
-                data = _read(self._index, shard, source)
-            except _Unavailable as problem:
-                problems.append(f"{source}: {problem}")
+                data = read(self._index, shard, source)
+            except Unavailable as problem:
+                self._problems[source] = str(problem)
+                if is_url(source):
+                    self._failing_servers[source].fail()
                 continue
-            self._retries.pop(shard, None)
+            self._failing_servers.pop(source, None)
+            self._failing_shards.pop(shard, None)
+            self._lost.discard(shard)
             if is_url(source):
-                self._keep(cached, data)
+                self._keep(shard, data)
             return data
-        now, wait_s = time.monotonic(), min(2 * wait_s, _LAST_RETRY_S)
-        self._retries[shard] = now + wait_s, wait_s
-        if now >= self._quiet_until:
-            self._quiet_until = now + _BETWEEN_WARNINGS_S
-            say(
-                f"Leaving out the rows of shard {cached.name:.8} for now ({'; '.join(problems)}). That makes "
-                f"{len(self._retries)} of {len(self._index.hashes)} shards. If it goes on, tell the organiser."
-            )
-        raise _Unavailable
+        self._failing_shards[shard].fail()
+        raise Unavailable
 
-    def _keep(self, path: Path, data: bytes) -> None:
-        """Makes room by deleting the least recently used. A write that fails or is cut short costs only a download."""
+    def _keep(self, shard: int, data: bytes) -> None:
+        """A write that fails or is cut short costs only a download."""
+        if self._folder is not None and len(data) <= self._limit_bytes:
+            self._trim(self._limit_bytes - len(data))
+            with suppress(OSError):
+                self._folder.mkdir(parents=True, exist_ok=True)
+                (self._folder / self._index.file_name(shard)).write_bytes(data)
+
+    def _trim(self, room_bytes: int) -> None:
+        """Deletes the least recently used of this run's shards, and no other file."""
+        if self._folder is None:
+            return
         with suppress(OSError):
-            self._folder.mkdir(parents=True, exist_ok=True)
-            room = self._limit_bytes - len(data)
-            for kept in sorted(self._folder.glob(shard_name("*")), key=lambda it: -it.stat().st_mtime_ns):
-                if (room := room - kept.stat().st_size) < 0:
+            ours = [it for it in self._folder.iterdir() if it.name in self._names]
+            for kept in sorted(ours, key=lambda it: -it.stat().st_mtime_ns):
+                if (room_bytes := room_bytes - kept.stat().st_size) < 0:
                     kept.unlink()
-            if len(data) <= self._limit_bytes:
-                path.write_bytes(data)
-
-
-def _read(index: Index, shard: int, source: str) -> bytes:
-    name, length = index.file_name(shard), index.shard_bytes(shard)
-    try:
-        if is_url(source):
-            data = _download(f"{source.rstrip('/')}/{name}", length)
-        else:
-            with Path(source, name).open("rb") as file:
-                data = file.read(length)
-    except (OSError, ValueError, http.client.HTTPException) as error:
-        raise _Unavailable(getattr(error, "strerror", None) or first_line(error)) from error
-    if len(data) != length or hashlib.sha256(data).hexdigest() != index.hashes[shard]:
-        raise _Unavailable("its copy is damaged")
-    return data
-
-
-def _download(url: str, length: int) -> bytes:
-    """No more than `length` bytes, in bounded time."""
-    data, deadline = bytearray(), time.monotonic() + _SILENCE_S + length / _SLOWEST_BYTES_PER_S
-    request = urllib.request.Request(url, headers={"User-Agent": "swarmstep"})
-    with urllib.request.urlopen(request, timeout=_SILENCE_S) as response:
-        while len(data) < length and (more := response.read1(length - len(data))):
-            data += more
-            if time.monotonic() > deadline:
-                raise TimeoutError("the download is too slow")
-    return bytes(data)

@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from .. import _core
 from ..errors import JobError
 from . import options
 from .description import Job, Script
@@ -33,6 +34,7 @@ class Preview:
     monthly_bytes: int
     max_monthly_bytes: int | None
     """The cap that the folder remembers."""
+    is_closed: bool
 
 
 def describe(preview: Preview, job: Job) -> None:
@@ -52,8 +54,7 @@ def describe(preview: Preview, job: Job) -> None:
 
 def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, cap: int | None) -> int:
     """Raises unless the volunteer agrees, or has before. Gives the monthly cap in bytes, which is 0 for none."""
-    path = Path(preview.folder, CONSENT_FILE)
-    agreed_cap = _agreed_cap(path, preview.run)
+    agreed_cap = _agreed_cap(preview)
     if cap is None:
         cap = preview.max_monthly_bytes or agreed_cap
     if agreed_cap is None:
@@ -62,17 +63,20 @@ def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, ca
         if cap is None:
             cap = _ask_for_cap()
     assert cap is not None
-    if cap != agreed_cap:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        # The cap is here too, since the folder remembers it only once its peer has started.
-        path.write_text(json.dumps({"run": preview.run, "max_monthly_bytes": cap}))
     return cap
 
 
-def _agreed_cap(path: Path, run: str) -> int | None:
+def record(preview: Preview, cap: int) -> None:
+    """The cap is here too, for a folder that has lost its own record of it."""
+    if cap != _agreed_cap(preview):
+        answers = json.dumps({"run": preview.run, "max_monthly_bytes": cap})
+        _core.replace_file(str(Path(preview.folder, CONSENT_FILE)), answers)
+
+
+def _agreed_cap(preview: Preview) -> int | None:
     """The run's id is the hash of its charter, so consent to it is consent to this very job."""
     with suppress(OSError, KeyError, TypeError, ValueError):
-        if (kept := json.loads(path.read_text()))["run"] == run:
+        if (kept := json.loads(Path(preview.folder, CONSENT_FILE).read_text()))["run"] == preview.run:
             return int(kept["max_monthly_bytes"])
     return None
 

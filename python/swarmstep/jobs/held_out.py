@@ -1,5 +1,7 @@
 """Evaluates a job's language model on rows that the run does not train on."""
 
+import hashlib
+from collections.abc import Callable
 from pathlib import Path
 
 import torch
@@ -8,7 +10,7 @@ from ..errors import JobError
 from ..optimizer import Optimizer
 from . import machine, models
 from .cache import Shards
-from .description import LanguageModel
+from .description import Index, LanguageModel, token_bytes
 from .prepare import read_index
 
 _MOST_ROWS = 256
@@ -20,26 +22,45 @@ class HeldOut:
 
     def __init__(self, folder: Path, job: LanguageModel, every_epochs: int) -> None:
         index = read_index(folder)
-        if set(index.hashes) & set(job.index.hashes):
+        shards = Shards(index, [str(folder)], None, 0)
+        if set(index.hashes) & set(job.index.hashes) or _begins_alike(shards, index, job.index):
             raise JobError(f"the run trains on the shards in {folder}: make the held-out ones from other text")
         if index.tokenizer != job.index.tokenizer:
             raise JobError(f"the shards in {folder} must be made with the run's --tokenizer, {job.index.tokenizer}")
         if index.tokens_per_row != job.index.tokens_per_row:
             raise JobError(f"the shards in {folder} must be made with the run's --length, {job.index.tokens_per_row}")
         models.check_rows(models.configure(job.config), index)
-        if (rows := Shards(index, [str(folder)], folder, 0).rows(range(min(index.rows, _MOST_ROWS)))) is None:
+        if (rows := shards.rows(range(min(index.rows, _MOST_ROWS)))) is None:
             raise JobError(f"a shard in {folder} is missing or damaged: make them again")
         self._rows, self._every_epochs, self._due = torch.from_numpy(rows), every_epochs, 0
+        self._just_evaluated: int | None = None
 
-    def report_if_due(self, model: torch.nn.Module, optimizer: Optimizer, batch_size: int) -> None:
-        if optimizer.epoch < self._due:
+    def report_if_due(
+        self, model: torch.nn.Module, optimizer: Optimizer, batch_size: int, may_go_on: Callable[[], bool]
+    ) -> None:
+        """`may_go_on` is called before each batch. It may wait, and may call the evaluation off."""
+        epoch = optimizer.epoch
+        if self._just_evaluated is not None:
+            # A slow machine trains for at least as many epochs as it has spent on evaluating.
+            spent = epoch - self._just_evaluated
+            self._due, self._just_evaluated = max(self._due, epoch + spent - 1), None
+        if epoch < self._due:
             return
-        self._due = optimizer.epoch + self._every_epochs
+        self._due, self._just_evaluated, total = epoch + self._every_epochs, epoch, 0.0
         model.eval()
         try:
             with torch.no_grad():
-                batches = torch.split(self._rows.to(next(model.parameters()).device), batch_size)
-                total = sum(len(rows) * float(machine.loss_of(model, rows)) for rows in batches)
+                for rows in torch.split(self._rows.to(next(model.parameters()).device), batch_size):
+                    if not may_go_on():
+                        return
+                    total += len(rows) * float(machine.loss_of(model, rows))
         finally:
             model.train()
         optimizer.report_held_out_loss(total / len(self._rows))
+
+
+def _begins_alike(shards: Shards, index: Index, runs: Index) -> bool:
+    """Whether the first rows are those of the run's first shard. One text has one order, at any size of shard."""
+    if index.rows != runs.rows or (rows := shards.rows(range(min(runs.rows, runs.rows_per_shard)))) is None:
+        return False
+    return hashlib.sha256(rows.astype(f"<u{token_bytes(runs.largest_token)}").tobytes()).hexdigest() == runs.hashes[0]

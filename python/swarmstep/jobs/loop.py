@@ -1,6 +1,8 @@
 """The training loop of a language model's job."""
 
+import functools
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import TYPE_CHECKING
 
@@ -8,7 +10,7 @@ import torch
 
 from ..member import Invitation, Settings
 from ..optimizer import Optimizer
-from . import machine, models
+from . import machine, models, proof
 from .cache import Shards
 from .consent import Preview
 from .description import LanguageModel
@@ -20,7 +22,8 @@ if TYPE_CHECKING:
     from typing_extensions import Unpack
 
 _SKIP_S = 0.005
-"""So that a peer that has no shard at all does not spin."""
+"""So that a peer does not spin through a shard that is lost."""
+_OUTAGE_POLL_S = 0.25
 
 
 class Trainer:
@@ -39,6 +42,8 @@ class Trainer:
         self._device = machine.find_device(device)
         room = machine.room_for_batches(self._device, preview.parameters, preview.memory_bytes)
         self._model: torch.nn.Module = models.build(models.configure(job.config))
+        # An earlier `init` did not check this, and this version of transformers may differ from the organiser's.
+        proof.check_objective(self._model, job.index)
         self._model.to(self._device).train()
         self._batch_size = min(batch_size or 0, preview.target) or machine.find_batch_size(
             self._model, job.index.tokens_per_row, room, preview.target
@@ -49,28 +54,46 @@ class Trainer:
         with Optimizer(self._model, invitation, **settings) as optimizer:
             # The shards' hashes prove the rows, so the sampler needs only their number.
             batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
+            rest = functools.partial(_rest, optimizer)
+
+            def may_evaluate() -> bool:
+                pauses.wait(rest)
+                # The last state is worth a loss, but an older one should not keep the peer from leaving.
+                return _is_on(optimizer) or (optimizer.ended and not pauses.reason())
+
             while optimizer.epoch < last_epoch:
                 if optimizer.ended:
                     say("If this peer holds the last checkpoint or votes, it stays until the run is closed.")
                     optimizer.stay()
                 if optimizer.ended:
                     break
-                was_paused, numbers = pauses.wait(), next(batches)
+                was_paused, numbers = pauses.wait(rest), next(batches)
                 # After a pause the model is of an old epoch. Skipping loads the newest.
-                if was_paused or (rows := self._shards.rows(numbers)) is None:
+                if was_paused or (rows := self._fetch(numbers, pauses, rest)) is None:
                     time.sleep(_SKIP_S)
                     optimizer.skip()
-                elif (loss := self._compute(torch.from_numpy(rows))) is not None:
+                    continue
+                optimizer._node.set_resting(False)
+                if (loss := self._compute(rows)) is not None:
                     optimizer.step(loss=loss)
                     if self._held_out is not None:
                         with suppress(torch.cuda.OutOfMemoryError):
-                            self._held_out.report_if_due(self._model, optimizer, self._batch_size)
+                            self._held_out.report_if_due(self._model, optimizer, self._batch_size, may_evaluate)
                 else:
                     self._halve_batches()
                     optimizer.skip()
                     batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
             counted = optimizer.status()["samples_counted"]
         say(f"Left the swarm at epoch {optimizer.epoch}. {counted:,} of your samples have counted.")
+
+    def _fetch(self, numbers: list[int], pauses: Pauses, rest: Callable[[], bool]) -> torch.Tensor | None:
+        """These rows, after waiting out any outage of the sources. `None` if they are to be left out."""
+        has_waited = False
+        while (rows := self._shards.rows(numbers)) is None:
+            if not (has_waited := self._shards.is_outage() and rest()):
+                return None
+            time.sleep(_OUTAGE_POLL_S)
+        return None if has_waited and pauses.reason() else torch.from_numpy(rows)
 
     def _compute(self, rows: torch.Tensor) -> torch.Tensor | None:
         """The batch's loss, with its gradients in the model. `None` if another program has taken the card's memory."""
@@ -85,3 +108,14 @@ class Trainer:
             raise machine.no_room_for_a_row()
         self._batch_size //= 2
         say(f"The device ran out of memory. Going on with a batch size of {self._batch_size}.")
+
+
+def _is_on(optimizer: Optimizer) -> bool:
+    """Whether the run still goes on. Raises if the peer has left, as at its monthly cap."""
+    return optimizer._is_needed_after_end() is None
+
+
+def _rest(optimizer: Optimizer) -> bool:
+    """Tells the peer that nothing is being computed. Gives whether the run still goes on."""
+    optimizer._node.set_resting(True)
+    return _is_on(optimizer)

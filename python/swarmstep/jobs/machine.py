@@ -13,10 +13,14 @@ from .terminal import first_line, size
 
 _BYTES_PER_PARAMETER = 12
 """Its value, its gradient, and the sum of an epoch's gradients."""
+_MARGIN = 0.1
+"""The share of what is needed that is kept free too, for the allocator's waste and a backward pass's scratch."""
 _BACKWARD_SLACK = 3
 """A batch is taken to need so many times the memory that its forward pass saves."""
 _LONGEST_BATCH_S = 1.0
 """A batch that is under way when its epoch closes may be lost, so batches are kept short."""
+_FORWARD_PASSES_PER_BATCH = 3
+"""A backward pass has the arithmetic of two."""
 _FEWEST_BATCHES_PER_EPOCH = 8
 _INSTEAD = "You can still help without training, with `swarmstep join`"
 
@@ -59,7 +63,7 @@ def room_for_batches(device: torch.device, parameters: int, peer_bytes: int) -> 
         if (free := free_bytes(place)) < needed:
             whose = "this machine" if place == host else "the graphics card"
             raise JobError(f"this run needs {size(needed)} of memory, and {whose} has {size(free)} free. {_INSTEAD}")
-    return free - needed
+    return int(free / (1 + _MARGIN)) - needed
 
 
 def loss_of(model: nn.Module, rows: torch.Tensor) -> torch.Tensor:
@@ -81,7 +85,6 @@ def find_batch_size(model: nn.Module, tokens_per_row: int, room_bytes: int, targ
     rows, most = 1, min(room_bytes // (_BACKWARD_SLACK * row_bytes), target // _FEWEST_BATCHES_PER_EPOCH)
     while 2 * rows <= most and 2 * _seconds(model, row.repeat(rows, 1)) <= _LONGEST_BATCH_S:
         rows *= 2
-    model.zero_grad()
     return rows
 
 
@@ -98,14 +101,15 @@ def _saved_bytes(model: nn.Module, rows: torch.Tensor) -> int:
         return tensor.detach()
 
     with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
-        loss_of(model, rows)
+        loss_of(model, rows).item()
     parameters = {parameter.untyped_storage().data_ptr() for parameter in model.parameters()}
     return sum(count for address, count in saved.items() if address not in parameters)
 
 
+@torch.no_grad()
 def _seconds(model: nn.Module, rows: torch.Tensor) -> float:
+    """About what a batch takes. A first backward pass would be far slower, as it loads kernels and allocates."""
     began = time.monotonic()
-    torch.autograd.backward(loss := loss_of(model, rows))
     # This waits for the device.
-    loss.item()
-    return time.monotonic() - began
+    loss_of(model, rows).item()
+    return _FORWARD_PASSES_PER_BATCH * (time.monotonic() - began)

@@ -1,40 +1,18 @@
 """Causal language models, built only from code that `transformers` itself ships, and from safetensors."""
 
-import re
+import json
+from pathlib import Path
 from typing import Any
 
 import torch
-from transformers import CONFIG_MAPPING, AutoModelForCausalLM, PretrainedConfig, PreTrainedModel
+from safetensors.torch import load_file
+from transformers import AutoModelForCausalLM, PretrainedConfig, PreTrainedModel
+from transformers.utils.hub import cached_file
 
 from ..errors import JobError
+from .configs import configure as configure
 from .description import Index
 from .terminal import first_line
-
-# With these a config can have code fetched and run: a repository's own classes, a quantizer, a kernel, or a pickle.
-_UNSAFE_KEY = re.compile(
-    r"^_|auto_map|custom_|remote_code|implementation|quantization|kernel_config|transformers_weights"
-)
-
-
-def plain(value: Any) -> Any:
-    """A config without any key that can name code, at any depth."""
-    if isinstance(value, dict):
-        return {key: plain(inner) for key, inner in value.items() if not _UNSAFE_KEY.search(key)}
-    return [plain(inner) for inner in value] if isinstance(value, list) else value
-
-
-def configure(config: dict[str, Any]) -> PretrainedConfig:
-    kind = config.get("model_type")
-    if not isinstance(kind, str) or kind not in CONFIG_MAPPING:
-        raise JobError(
-            f"this version of transformers has no model_type {kind!r}, and a model's own code is never run: try "
-            "`pip install --upgrade transformers`"
-        )
-    try:
-        made: PretrainedConfig = CONFIG_MAPPING[kind].from_dict(plain(config))
-    except Exception as error:  # Each model checks its config in its own way.
-        raise JobError(f"transformers refuses the model's config: {first_line(error)}") from error
-    return made
 
 
 def build(config: PretrainedConfig) -> PreTrainedModel:
@@ -48,15 +26,44 @@ def build(config: PretrainedConfig) -> PreTrainedModel:
 
 
 def load(name: str, config: PretrainedConfig) -> PreTrainedModel:
-    """With the weights of a folder, or of a model on the hub."""
-    safely = {"trust_remote_code": False, "use_safetensors": True}
+    """With the weights of a folder, or of a model on the hub, of which none may be missing or left over."""
+    with torch.device("meta"):
+        empty = build(config)
     try:
-        model: PreTrainedModel = AutoModelForCausalLM.from_pretrained(
-            name, config=config, dtype=torch.float32, **safely
+        # Given the name, transformers would also read the pickles, adapters and code that its files point to.
+        loader: Any = type(empty)
+        loaded: tuple[PreTrainedModel, dict[str, Any]] = loader.from_pretrained(
+            None, config=empty.config, state_dict=_tensors(name), dtype=torch.float32, output_loading_info=True
         )
     except Exception as error:
         raise JobError(f"cannot load {name} from safetensors: {first_line(error)}") from error
+    model, report = loaded
+    for kind, flaw in [("missing_keys", "lacks {} of the model's tensors"), ("unexpected_keys", "has {} to spare")]:
+        if names := sorted(report[kind]):
+            raise JobError(
+                f"{name} {flaw.format(len(names))}, such as the tensor {names[0]}: load it in the way that it needs, "
+                "and write it anew with save_pretrained()"
+            )
     return model
+
+
+def _tensors(name: str) -> dict[str, torch.Tensor]:
+    def find(file: str) -> str | None:
+        return cached_file(name, file, _raise_exceptions_for_missing_entries=False)
+
+    if find("adapter_config.json"):
+        raise ValueError("it has an adapter, which must be merged into the weights first")
+    files = ["model.safetensors"]
+    if not find(files[0]) and (index := find("model.safetensors.index.json")):
+        files = sorted(set(json.loads(Path(index).read_bytes())["weight_map"].values()))
+    tensors: dict[str, torch.Tensor] = {}
+    for file in files:
+        if not file.endswith(".safetensors") or Path(file).is_absolute() or ".." in Path(file).parts:
+            raise ValueError(f"its index names {file}")
+        if (path := find(file)) is None:
+            raise ValueError(f"it has no {file}")
+        tensors |= load_file(path)
+    return tensors
 
 
 def check_rows(config: PretrainedConfig, index: Index) -> None:

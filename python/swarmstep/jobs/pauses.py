@@ -4,6 +4,7 @@ import argparse
 import math
 import re
 import time
+from collections.abc import Callable
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -70,18 +71,20 @@ class Pauses(NamedTuple):
     hours: Hours | None
     others: OtherPrograms | None
 
-    def wait(self) -> bool:
-        """Returns once training may go on, with whether it had to wait."""
+    def wait(self, rest: Callable[[], bool] = lambda: True) -> bool:
+        """Returns once training may go on, with whether it had to wait. A false `rest()` ends the wait."""
         told = None
-        while reason := self._reason():
+        while reason := self.reason():
             if reason != told:
                 say(told := reason)
+            if not rest():
+                return True
             time.sleep(_POLL_S)
         if told:
             say("Training again.")
         return told is not None
 
-    def _reason(self) -> str | None:
+    def reason(self) -> str | None:
         if (self.folder / PAUSE_FILE).exists():
             return "Paused until `swarmstep resume`."
         if self.hours and not self.hours.include(datetime.now()):

@@ -2,6 +2,7 @@
 
 import ast
 import json
+import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -9,8 +10,8 @@ from typing import Any
 
 from ..errors import JobError, SwarmstepError
 from . import description, extras, texts
-from .cache import is_url
 from .description import INDEX_FILE, Index, Job, LanguageModel, Script
+from .sources import is_url, url_of
 from .terminal import first_line, say
 
 _KEYS = ("model", "config", "shards", "sources", "script")
@@ -75,27 +76,57 @@ def _script(path: Path) -> Script:
 def _language_model(table: dict[str, Any], folder: Path, weights: str | None) -> LanguageModel:
     with _blaming("shards"):
         index = read_index(folder / table["shards"])
-    named = table.get("sources", [table["shards"]])
-    if any("://" in source and not is_url(source) for source in named):
-        raise _Refusal("sources", "a URL must begin with https:// or http://")
-    sources = [source if is_url(source) else str((folder / source).resolve()) for source in named]
+        if not index.largest_token:
+            raise JobError("every token in the shards is 0: make them again, with a tokenizer that has its files")
+    with _blaming("sources"):
+        sources = [_source(source, folder) for source in table.get("sources", [table["shards"]])]
 
     key = "model" if "model" in table else "config"
     with _blaming(key):
         extras.require(*extras.FOR_MODELS)
+        os.environ["USE_HUB_KERNELS"] = "0"
         from ..weights import save_weights
-        from . import models
+        from . import configs, models, proof
 
         name = str(local) if (local := folder / table[key]).exists() else table[key]
-        config = models.configure(_config(name))
+        given, loads = _config(name), key == "model" and weights is not None
+        if loads and given.get("quantization_config"):
+            raise JobError(f"{name} is quantized, and a run trains whole weights: name the model that it was made from")
+        # With its defaults written out, since a volunteer's version of transformers may have others.
+        job = LanguageModel(configs.plain(given), index, sources)
+        config = configs.configure(job.config)
         with _blaming("shards"):
             models.check_rows(config, index)
+        model = models.load(name, config) if loads else models.build(config)
         if weights is not None:
-            save_weights(models.load(name, config) if key == "model" else models.build(config), weights)
+            save_weights(model, weights)
+        proof.check_training(model, index)
     if not any(map(is_url, sources)):
         say(f"Note: `sources` has no URL, so volunteers who cannot read {sources[0]} need a copy, and --shards.")
-    # With its defaults written out, since a volunteer's version of transformers may have others.
-    return LanguageModel(models.plain(json.loads(config.to_json_string(use_diff=False))), index, sources)
+    return job
+
+
+def _source(source: str, folder: Path) -> str:
+    if is_url(source):
+        try:
+            url_of(source, INDEX_FILE)
+        except ValueError as error:
+            raise JobError(f"nothing can be fetched from {source!r}: {error}") from error
+        return source
+    # A full path may be that of a folder which only the volunteers have.
+    if "://" in source or not (Path(source).is_absolute() or (folder / source).is_dir()):
+        raise JobError(f"there is no folder {source}, and a URL must begin with https:// or http://")
+    return str((folder / source).resolve())
+
+
+def check_tensors(job_text: str, run_text: str) -> None:
+    """Raises unless the model that a volunteer builds from the charter has just the charter's tensors."""
+    if isinstance(job := description.read(job_text), LanguageModel):
+        from ..local_model import LocalModel
+        from ..member import _run
+        from . import models
+
+        LocalModel(models.build(models.configure(job.config)), _run(run_text))
 
 
 def read_index(folder: Path) -> Index:

@@ -13,14 +13,14 @@ from pathlib import Path
 
 from .. import _core
 from ..errors import JobError, MonthlyCapError
-from . import consent, description, extras, options, pauses
-from .cache import Shards
+from . import cache, consent, description, extras, options, pauses
 from .consent import Preview
 from .description import LanguageModel, Script
 from .terminal import say
 
 _SCRIPT_MODULE = "organisers_script"
 _MONTH_POLL_S = 60
+_CACHE_BYTES = 2_000_000_000
 _MODELS_OPTIONS = "hours", "step_aside", "device", "batch_size", "shards", "until_epoch", "held_out"
 
 
@@ -31,9 +31,7 @@ def make_parser() -> argparse.ArgumentParser:
     add("--dir", help="the peer's folder [default: one for the run, among your application data]")
     add("--yes", action="store_true", help="agree without being asked, unless the job is the organiser's own script")
     add("--allow-script", metavar="SHA256", help="agree to run the organiser's script, if it has this hash")
-    add("--max-monthly", type=options.cap, metavar="SIZE", help="data sent and received, such as 500GB, or none")
-    add("--max-upload", type=options.speed, metavar="SPEED", help="such as 10Mbit/s or 2MB/s, or none")
-    add("--history", type=options.cap, metavar="SIZE", help="the disk for older checkpoints, or none [default: 16GB]")
+    add_limits(parser)
     add = parser.add_argument_group("for a language model").add_argument
     add("--hours", type=pauses.hours, metavar="FROM-TO", help="compute only then, such as 22-7, in local time")
     # It gives the owner the machine back, so turn it on for a desktop. Off because a machine that is always a little
@@ -42,7 +40,6 @@ def make_parser() -> argparse.ArgumentParser:
     add("--device", help="such as cpu or cuda:1 [default: the best that there is]")
     add("--batch-size", type=options.count, metavar="ROWS", help="[default: it finds one that fits]")
     add("--shards", action="append", metavar="PLACE", help="a folder or URL to try before the run's own")
-    add("--cache", type=options.cap, default="2GB", metavar="SIZE", help="the disk for shards, or none [default: 2GB]")
     add("--until-epoch", type=options.count, metavar="EPOCH", help="leave once the run is there [default: never]")
     add("--held-out", type=Path, metavar="DIR", help="shards of other text, whose loss every dashboard then shows")
     add("--evaluate-every", type=options.count, default=20, metavar="EPOCHS", help="with --held-out [default: 20]")
@@ -54,6 +51,14 @@ def make_parser() -> argparse.ArgumentParser:
     return parser
 
 
+def add_limits(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("limits, which the folder remembers").add_argument
+    add("--max-monthly", type=options.cap, metavar="SIZE", help="data sent and received, such as 500GB, or none")
+    add("--max-upload", type=options.speed, metavar="SPEED", help="such as 10Mbit/s or 2MB/s, or none")
+    add("--history", type=options.cap, metavar="SIZE", help="the disk for older checkpoints, or none [default: 16GB]")
+    add("--cache", type=options.cap, metavar="SIZE", help="the disk for shards, or none [default: 2GB]")
+
+
 def main(words: list[str]) -> None:
     parser = make_parser()
     given = parser.parse_args(words)
@@ -62,6 +67,9 @@ def main(words: list[str]) -> None:
         preview = Preview(**json.loads(_core.preview(given.invitation, given.dir, given.listen, given.peer)))
     except ValueError as error:
         parser.error(f"--listen or --peer: {error}")
+    if preview.is_closed:
+        say(f'The run "{preview.name}" is over, and needs this peer no longer. Thank you.')
+        return
     if preview.job is None:
         raise JobError(
             f'the run "{preview.name}" does not say what to train: ask its organiser for their training script, or '
@@ -73,10 +81,15 @@ def main(words: list[str]) -> None:
     elif any(vars(given)[name] for name in _MODELS_OPTIONS):
         raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
     consent.describe(preview, job)
+    cap = consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly)
+    Path(preview.folder).mkdir(mode=0o700, parents=True, exist_ok=True)
+    are_kept, cache_bytes = _core.keep_limits(
+        given.invitation, preview.folder, given.max_upload, cap, given.history, given.cache, given.no_upnp
+    )
+    consent.record(preview, cap)
+    given.cache = _CACHE_BYTES if cache_bytes is None else cache_bytes
+    caps = {"max_monthly_bytes": cap, "max_upload_bytes_per_s": given.max_upload, "history_bytes": given.history}
     settings = {
-        "max_monthly_bytes": consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly),
-        "max_upload_bytes_per_s": given.max_upload,
-        "history_bytes": given.history,
         "folder": preview.folder,
         "listen": given.listen,
         "public_address": given.public_address,
@@ -86,12 +99,15 @@ def main(words: list[str]) -> None:
     train = _script(job, Path(preview.folder)) if isinstance(job, Script) else _language_model(preview, job, given)
     while True:
         try:
-            train(given.invitation, **settings)
+            train(given.invitation, **settings, **caps)
             return
         except MonthlyCapError:
             say("This month's data is used up. Waiting for the next month; or start again with a higher --max-monthly.")
-        month = time.gmtime().tm_mon
-        while time.gmtime().tm_mon == month:
+        if are_kept:
+            # Another start may change the folder's caps while this one waits.
+            caps = dict.fromkeys(caps)
+        time.sleep(_MONTH_POLL_S)
+        while cap and _core.is_cap_reached(preview.folder, cap):
             time.sleep(_MONTH_POLL_S)
 
 
@@ -103,7 +119,8 @@ def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namesp
     from .loop import Trainer
 
     folder = Path(preview.folder)
-    shards = Shards(job.index, [*(given.shards or []), *job.sources], folder / "shards", given.cache)
+    sources = [*(given.shards or []), *job.sources]
+    shards = cache.Shards(job.index, sources, cache.folder_in(folder, sources), given.cache)
     held_out = HeldOut(given.held_out, job, given.evaluate_every) if given.held_out else None
     others = pauses.OtherPrograms() if given.step_aside else None
     trainer = Trainer(preview, job, shards, given.device, given.batch_size, held_out)

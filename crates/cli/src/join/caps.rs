@@ -1,5 +1,6 @@
-//! The caps as a volunteer types them. The folder keeps them, lest a restart without them run up a bill.
+//! The caps and switches that a volunteer sets. The folder keeps them, lest a restart without them run up a bill.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
@@ -7,8 +8,15 @@ use std::{fmt, fs, io};
 use bytesize::ByteSize;
 use clap::Args;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use swarmstep_node::Config;
+use swarmstep_node::disk::{self, FolderError};
+use swarmstep_node::rendezvous::Dht;
+use swarmstep_tensor::Hash;
 
 const CAPS_FILE: &str = "caps.json";
+/// The key in that file that holds a checksum of the others. Older files have none.
+const CHECK: &str = "check";
 
 #[derive(Args)]
 pub struct Caps {
@@ -27,8 +35,24 @@ pub struct Caps {
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Cap(Option<NonZeroU64>);
 
-/// The caps in force.
+/// What a volunteer has given at one start. `None` keeps what the folder remembers, and 0 lifts a cap.
+#[derive(Clone, Copy, Default)]
+pub struct Given {
+    /// Over all connections.
+    pub max_upload_bytes_per_s: Option<u64>,
+    /// Sent and received together.
+    pub max_monthly_bytes: Option<u64>,
+    /// For older checkpoints.
+    pub history_bytes: Option<u64>,
+    /// For a job's shards.
+    pub cache_bytes: Option<u64>,
+    /// Whether the router is to be left alone from now on.
+    pub no_upnp: bool,
+}
+
+/// The caps and switches in force.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
@@ -36,6 +60,12 @@ pub struct Limits {
     pub max_monthly_bytes: Option<u64>,
     /// For older checkpoints, if it is not the node's default.
     pub history_bytes: Option<u64>,
+    /// For a job's shards, if it is not the default of `swarmstep train`.
+    pub cache_bytes: Option<u64>,
+    /// Whether the router is left alone.
+    pub no_upnp: bool,
+    /// Whether the public DHT is.
+    pub no_public_dht: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,12 +81,29 @@ pub enum CapsError {
 }
 
 impl Caps {
-    pub fn or_kept_in(&self, folder: &Path) -> Result<Limits, CapsError> {
+    pub fn given(&self, no_upnp: bool) -> Given {
+        let number = |cap: Option<Cap>| cap.map(|cap| cap.0.map_or(0, NonZeroU64::get));
+        Given {
+            max_upload_bytes_per_s: number(self.max_upload),
+            max_monthly_bytes: number(self.max_monthly),
+            history_bytes: self.history,
+            cache_bytes: None,
+            no_upnp,
+        }
+    }
+}
+
+impl Given {
+    /// These and the environment's switches, and for the rest what `folder` remembers.
+    pub fn or_kept_in(self, folder: &Path) -> Result<Limits, CapsError> {
         let kept = Limits::kept_in(folder)?;
         Ok(Limits {
-            max_upload_bytes_per_s: self.max_upload.map_or(kept.max_upload_bytes_per_s, |cap| cap.0),
-            max_monthly_bytes: self.max_monthly.map_or(kept.max_monthly_bytes, |cap| cap.0.map(NonZeroU64::get)),
-            history_bytes: self.history.or(kept.history_bytes),
+            max_upload_bytes_per_s: self.max_upload_bytes_per_s.map_or(kept.max_upload_bytes_per_s, NonZeroU64::new),
+            max_monthly_bytes: self.max_monthly_bytes.or(kept.max_monthly_bytes).filter(|&cap| cap > 0),
+            history_bytes: self.history_bytes.or(kept.history_bytes),
+            cache_bytes: self.cache_bytes.or(kept.cache_bytes),
+            no_upnp: self.no_upnp || std::env::var_os("SWARMSTEP_UPNP").map_or(kept.no_upnp, |switch| switch == "0"),
+            no_public_dht: Dht::is_public_allowed().map_or(kept.no_public_dht, |is_allowed| !is_allowed),
         })
     }
 }
@@ -71,20 +118,55 @@ impl Limits {
     pub fn kept_in(folder: &Path) -> Result<Self, CapsError> {
         let path = folder.join(CAPS_FILE);
         match fs::read(&path) {
-            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|_| CapsError::Damaged(path)),
+            Ok(bytes) => Self::decode(&bytes).ok_or(CapsError::Damaged(path)),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
             Err(error) => Err(CapsError::Io(path, error)),
         }
     }
 
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut fields: Fields = serde_json::from_slice(bytes).ok()?;
+        let is_intact = fields.remove(CHECK).is_none_or(|check| check == checksum(&fields));
+        serde_json::from_value(Value::from_iter(fields)).ok().filter(|_| is_intact)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut fields: Fields = serde_json::from_value(json!(self)).expect("a struct is a map");
+        fields.insert(CHECK.into(), checksum(&fields).into());
+        json!(fields).to_string().into_bytes()
+    }
+
+    /// Puts a node under these.
+    pub fn apply_to(&self, config: &mut Config) {
+        config.max_upload_bytes_per_s = self.max_upload_bytes_per_s;
+        config.max_monthly_bytes = self.max_monthly_bytes;
+        config.history_bytes = self.history_bytes.unwrap_or(config.history_bytes);
+        config.upnp = !self.no_upnp;
+        if self.no_public_dht && Dht::is_public_allowed().is_none() {
+            config.dht = Dht::Off;
+        }
+    }
+
+    /// Has the folder remember these before a start, which may fail: a lowered cap is often used up already.
+    /// Gives whether it does. An error is one that the start would meet too, such as a folder that is in use.
+    pub fn keep_before_start(&self, config: &Config) -> Result<bool, FolderError> {
+        let keep = || self.keep_in(&config.folder).is_ok();
+        Ok(disk::while_idle(&config.folder, config.invitation.as_ref(), keep)? == Some(true))
+    }
+
     /// Has the folder remember these. If it does already nothing is written, so that a peer can start on a full disk.
-    pub fn keep_in(&self, folder: &Path) -> Result<(), swarmstep_node::disk::FolderError> {
+    pub fn keep_in(&self, folder: &Path) -> Result<(), FolderError> {
         if Self::kept_in(folder).is_ok_and(|kept| kept == *self) {
             return Ok(());
         }
-        let json = serde_json::to_vec(self).expect("plain data always encodes");
-        swarmstep_node::disk::write_secret(&folder.join(CAPS_FILE), &json)
+        disk::write_secret(&folder.join(CAPS_FILE), &self.encode())
     }
+}
+
+type Fields = BTreeMap<String, Value>;
+
+fn checksum(fields: &Fields) -> String {
+    format!("{:016x}", Hash::of(json!(fields).to_string().as_bytes()).prefix())
 }
 
 impl fmt::Display for Limits {
@@ -143,6 +225,24 @@ mod tests {
         assert_eq!(fs::read(&path).unwrap(), spaced);
         Limits::default().keep_in(folder.path()).unwrap();
         assert!(Limits::kept_in(folder.path()).unwrap() == Limits::default());
+    }
+
+    #[test]
+    fn no_flipped_bit_changes_a_cap() {
+        let capped = Limits { max_monthly_bytes: Some(50_000), no_upnp: true, ..Limits::default() };
+        assert!(Limits::decode(&capped.encode()) == Some(capped));
+        for bit in 0..8 * capped.encode().len() {
+            let mut bytes = capped.encode();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            assert!(Limits::decode(&bytes).is_none(), "{}", String::from_utf8_lossy(&bytes));
+        }
+    }
+
+    #[test]
+    fn an_older_file_has_no_checksum_and_is_read_unless_a_name_is_damaged() {
+        let older = r#"{"max_upload_bytes_per_s":null,"max_monthly_bytes":5,"history_bytes":null}"#;
+        assert_eq!(Limits::decode(older.as_bytes()).unwrap().max_monthly_bytes, Some(5));
+        assert!(Limits::decode(older.replace("monthly", "lonthly").as_bytes()).is_none());
     }
 
     #[test]

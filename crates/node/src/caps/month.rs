@@ -16,6 +16,9 @@ use crate::disk::TrafficFile;
 
 /// The count on the disk is ahead by this share of the cap at most, and is written again when half of that is used.
 const LEASES_PER_CAP: u64 = 200;
+/// A peer leaves this share short of its cap, but no more than so many bytes, since it takes data to hand a vote over.
+const RESERVES_PER_CAP: u64 = 20;
+const MOST_RESERVED_BYTES: u64 = 1_000_000_000;
 /// No run is older than this program, so a clock that shows an earlier month has yet to be set.
 const EARLIEST_MONTH: Date = Date::constant(2026, 1, 1);
 
@@ -29,6 +32,13 @@ pub struct MonthlyCap {
     /// The cap.
     pub cap_bytes: u64,
     renews: Date,
+}
+
+impl MonthlyCap {
+    /// Whether the peer of `folder` has used up this month's data under such a cap.
+    pub fn is_reached(folder: &Path, cap_bytes: u64) -> bool {
+        Usage::of(folder, Account::today()).has_reached(cap_bytes)
+    }
 }
 
 /// What has been sent and received in one month.
@@ -51,6 +61,10 @@ impl Usage {
     /// What `folder` has on record for the month of `today`.
     pub(crate) fn of(folder: &Path, today: Date) -> Self {
         TrafficFile::of(folder).read().map_or(Self::new(today.first_of_month(), 0), |usage| usage.on(today))
+    }
+
+    fn has_reached(self, cap_bytes: u64) -> bool {
+        self.bytes >= cap_bytes - (cap_bytes / RESERVES_PER_CAP).min(MOST_RESERVED_BYTES)
     }
 
     /// The count once the clock shows `today`. A clock that goes back was wrong, or is now, so it begins no new count.
@@ -112,7 +126,7 @@ impl Account {
         let Some(cap_bytes) = self.cap_bytes else { return Ok(()) };
         self.meter.allow(self.moved_before.saturating_add(cap_bytes.saturating_sub(self.opening.bytes)));
         let renews = next_month(self.opening.month);
-        if self.usage().bytes < cap_bytes { Ok(()) } else { Err(MonthlyCap { cap_bytes, renews }) }
+        if self.usage().has_reached(cap_bytes) { Err(MonthlyCap { cap_bytes, renews }) } else { Ok(()) }
     }
 
     /// What to write now, if anything. Without a cap that is only the true count, and only when it is `routine`.
@@ -150,6 +164,17 @@ mod tests {
         assert_eq!(open(folder.path(), date(2026, 12, 31)).err(), spent);
         assert_eq!(open(folder.path(), date(2026, 11, 30)).err(), spent, "the clock was set back");
         assert_eq!(open(folder.path(), date(2027, 1, 1)).unwrap().usage().bytes, 0);
+    }
+
+    #[test]
+    fn a_peer_begins_to_leave_while_it_has_data_left_to_hand_its_vote_over() {
+        let (meter, today) = (Meter::new(None), date(2027, 1, 1));
+        let mut account = Account::open(Usage::new(today, 0), Some(2000), meter.clone()).unwrap();
+        meter.count_received(1899);
+        assert!(account.review(today).is_ok());
+        meter.count_received(1);
+        assert!(account.review(today).is_err());
+        assert_eq!(meter.grant(1000).unwrap(), 100);
     }
 
     #[test]

@@ -41,7 +41,7 @@ const OTHER_FILES: [&str; 9] = [
     "addresses",
     "port",
     "status.port",
-    "caps.json",
+    super::closing::FILE,
     "witness",
 ];
 
@@ -75,6 +75,19 @@ pub fn claim(folder: &Path) -> Result<bool, FolderError> {
     // This refuses a folder of another version.
     read_signed_charter(folder)?;
     Votes::claim(folder)
+}
+
+/// Calls `work` with other peers locked out, unless a start with this invitation, or the folder's own, would be refused
+/// the folder. `None` if there is no such folder or invitation yet.
+pub fn while_idle<T>(
+    folder: &Path,
+    invitation: Option<&Invitation>,
+    work: impl FnOnce() -> T,
+) -> Result<Option<T>, FolderError> {
+    let invitation = invitation.map_or_else(|| read_invitation(folder), |given| Ok(Some(given.clone())))?;
+    let Some(invitation) = invitation.filter(|_| folder.is_dir()) else { return Ok(None) };
+    let _locked = Survey::of(folder, invitation.run())?;
+    Ok(Some(work()))
 }
 
 /// The charter of the run that `folder` belongs to, if it belongs to one.

@@ -22,6 +22,7 @@
 //! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
 mod addresses;
+pub(crate) mod closing;
 mod dossier;
 mod error;
 pub(crate) mod file;
@@ -48,6 +49,7 @@ mod updates;
 mod votes;
 
 pub(crate) use addresses::Addresses;
+pub use closing::is_run_closed;
 pub(crate) use dossier::Dossier;
 pub use error::FolderError;
 pub use file::{UNFINISHED, sync_name, write_secret};
@@ -56,6 +58,7 @@ pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Lock, Survey, charter_of, keep_charter, read_invitation};
 pub use folder::{
     IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
+    while_idle,
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;

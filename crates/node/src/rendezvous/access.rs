@@ -8,6 +8,7 @@ use swarmstep_trust::Place;
 use tracing::warn;
 
 const SWITCH: &str = "SWARMSTEP_DHT";
+const PUBLIC: &str = "public";
 
 /// Which DHT to use, in a run whose charter asks for one.
 #[derive(Clone, Default)]
@@ -15,6 +16,8 @@ pub enum Dht {
     /// The public one, unless `SWARMSTEP_DHT` is `0` for none, or lists the nodes of another as `IP:PORT,IP:PORT`.
     #[default]
     Usual,
+    /// None.
+    Off,
     /// One of the caller's own. This is asked before each use, and gives `None` while it is out of reach.
     Private(Arc<dyn Fn() -> Option<Access> + Send + Sync>),
 }
@@ -34,10 +37,16 @@ pub(super) enum Way {
 }
 
 impl Dht {
+    /// Whether `SWARMSTEP_DHT` allows the public one, if it is set at all.
+    pub fn is_public_allowed() -> Option<bool> {
+        std::env::var_os(SWITCH).map(|switch| switch == PUBLIC)
+    }
+
     /// For a run whose invitation names these `places`. `None` if the user wants none.
     pub(super) fn way(&self, places: &[Place]) -> Option<Way> {
         match self {
             Self::Usual => choose(std::env::var_os(SWITCH).as_ref().map(|it| it.to_string_lossy()).as_deref(), places),
+            Self::Off => None,
             Self::Private(access) => Some(Way::Private(access.clone())),
         }
     }
@@ -45,7 +54,7 @@ impl Dht {
 
 fn choose(switch: Option<&str>, places: &[Place]) -> Option<Way> {
     let is_here = |place: &Place| place.address().is_some_and(|it| Scope::of(it.ip()) == Scope::Machine);
-    let list = match switch {
+    let list = match switch.filter(|&switch| switch != PUBLIC) {
         // A run on one machine is a trial, and has nothing to tell the world.
         None if !places.is_empty() && places.iter().all(is_here) => return None,
         None => return Some(Way::Public),

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use swarmstep_protocol::{DropReason, Drops, Finish, Seal};
@@ -47,6 +48,8 @@ pub(crate) struct Board {
     awaited: Mutex<Awaited>,
     /// The batches that the trainer has dropped without the protocol hearing why.
     trainers_drops: Mutex<Drops>,
+    /// Whether the trainer has said that it computes nothing for now.
+    pub(crate) trainer_rests: AtomicBool,
 }
 
 impl Board {

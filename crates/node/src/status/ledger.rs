@@ -36,7 +36,7 @@ struct Entry {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Ledger {
-    run: Run,
+    pub(super) run: Run,
     me: PeerKey,
     /// The last seal that was entered.
     newest: (Rank, Lineage),
@@ -72,7 +72,7 @@ impl Ledger {
         };
         Self::file(folder)
             .read()
-            .filter(|kept| (&kept.run, kept.me) == (&run, me))
+            .filter(|kept| (&kept.run.id, kept.me) == (&run.id, me))
             .map_or_else(|| Self::new(run, me), |kept| Self { ending: None, ..kept })
     }
 

@@ -118,7 +118,7 @@ pub enum Phase {
     Guest,
     /// Its trainer is at work on the epoch's samples.
     Training,
-    /// It has no trainer, and stands by to reduce, serve and hold checkpoints.
+    /// It has no trainer, or one that is paused, and stands by to reduce, serve and hold checkpoints.
     Helping,
     /// Gradients are being sent and summed, or the update spread.
     Averaging,

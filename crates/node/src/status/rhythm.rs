@@ -14,7 +14,7 @@ const MONTH: Duration = Duration::from_secs(30 * 86_400);
 /// Nothing is forecast from fewer epochs than this.
 const MIN_FORECAST_EPOCHS: usize = 3;
 /// A trainer is warned when so many epochs in a row have closed without it.
-const UNCOUNTED_EPOCHS: usize = 10;
+pub(super) const UNCOUNTED_EPOCHS: usize = 10;
 /// A longer time between two looks means that the process slept, and did not see when the seal came.
 const ASLEEP: Duration = Duration::from_secs(5);
 

@@ -16,7 +16,7 @@ use super::board::{Board, Present};
 use super::ledger::Ledger;
 use super::outliers::Outliers;
 use super::report::{CatchUp, Measures, Phase, Progress, Traffic, Warning};
-use super::rhythm::Rhythm;
+use super::rhythm::{Rhythm, UNCOUNTED_EPOCHS};
 use super::slow_link::{Judge, Look};
 use super::stalls::{self, Stalls};
 use super::waits::{Awaited, Wait, Waits};
@@ -61,6 +61,7 @@ pub(crate) struct Paperwork {
     usage: Option<Usage>,
     usage_failed: Arc<AtomicBool>,
     last_epoch: Option<u64>,
+    is_run_closed: bool,
 }
 
 impl Paperwork {
@@ -70,6 +71,7 @@ impl Paperwork {
         self.passes = later.passes.or(self.passes.take());
         self.usage = later.usage.or(self.usage.take());
         self.last_epoch = later.last_epoch.or(self.last_epoch);
+        self.is_run_closed |= later.is_run_closed;
     }
 
     pub(crate) fn write(self) {
@@ -82,6 +84,9 @@ impl Paperwork {
         }
         self.ledger.inspect(|ledger| Ledger::file(&self.folder).write(ledger));
         self.last_epoch.inspect(|&epoch| last_epoch::write(&self.folder, epoch));
+        if self.is_run_closed {
+            crate::disk::closing::note(&self.folder);
+        }
     }
 }
 
@@ -90,6 +95,10 @@ pub(crate) struct Watcher {
     settings: Settings,
     folder: PathBuf,
     me: PeerKey,
+    /// Whether the organiser has closed the run, and it needs this peer no longer.
+    is_run_closed: bool,
+    /// How many epochs had closed when the trainer last rested.
+    rested_at: Option<u64>,
     charter: Arc<Charter>,
     contribution_bytes: u64,
     /// On average over a state, whose last chunks are short.
@@ -150,6 +159,8 @@ impl Watcher {
             present: Present { trains: settings.trains, ..Present::default() },
             ledger: Arc::new(Ledger::open(folder, charter, me)),
             unwritten: true,
+            is_run_closed: false,
+            rested_at: None,
             ledger_due: Time::default(),
             passes_due: Time::default(),
             usage_due: Time::default(),
@@ -219,6 +230,7 @@ impl Watcher {
             return Ok(());
         }
         let (protocol, peer) = (peer, peer.snapshot());
+        self.is_run_closed |= peer.finish.is_some() && peer.tip.halt() == Some(Halt::Closed);
         self.contribution_bytes = protocol.charter().bytes(Stage::Contribution);
         self.judge.iter_mut().for_each(|judge| judge.update_bytes = protocol.charter().bytes(Stage::Update));
         self.rhythm.look(now, &peer, self.me, self.meter.moved_bytes());
@@ -290,7 +302,9 @@ impl Watcher {
     }
 
     fn describe(&mut self, now: Time, peer: &Snapshot, voters: &Voters) {
-        let phase = phase(peer, self.settings.trains, self.present.waits_for.is_some());
+        let rests = self.board.trainer_rests.load(Relaxed);
+        self.rested_at = rests.then_some(peer.tip.closed).or(self.rested_at);
+        let phase = phase(peer, self.settings.trains && !rests, self.present.waits_for.is_some());
         let lacking = peer.download.chunks - peer.download.verified_chunks;
         self.download_chunks =
             if phase == Phase::CatchingUp { self.download_chunks.max(peer.download.chunks) } else { 0 };
@@ -303,6 +317,11 @@ impl Watcher {
             let fraction = if due_in.is_zero() { 1.0 } else { 1.0 - due_in.div_duration_f64(whole) };
             Progress { fraction, due_in_s: due_in.as_secs_f64() }
         });
+        let target = peer.tip.next_charter(&self.charter).target.0;
+        if self.ledger.run.target_samples != target {
+            Arc::make_mut(&mut self.ledger).run.target_samples = target;
+            self.unwritten = true;
+        }
         let warnings = self.warnings(now, peer, voters);
         let epochs_left = epochs_left(&peer.tip, &self.charter);
         self.present = Present {
@@ -344,6 +363,7 @@ impl Watcher {
             _ => self
                 .rhythm
                 .uncounted(peer.uplink, self.contribution_bytes)
+                .filter(|_| self.rested_at.is_none_or(|at| peer.tip.closed.abs_diff(at) > UNCOUNTED_EPOCHS as u64))
                 .filter(|_| self.settings.trains && !only_evaluates && !peer.cannot_mark && rows.is_none()),
         };
         let trainers = match self.outliers.warning(now) {
@@ -424,6 +444,7 @@ impl Watcher {
             usage,
             usage_failed: self.usage_failed.clone(),
             last_epoch: None,
+            is_run_closed: self.is_run_closed,
         })
     }
 
@@ -439,6 +460,7 @@ impl Watcher {
             usage: (keeps_status || max_monthly_bytes.is_some()).then(|| self.account.usage()),
             usage_failed: self.usage_failed.clone(),
             last_epoch: self.board.backing().announced().map(|seal| seal.epoch.0),
+            is_run_closed: self.is_run_closed,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
+use swarmstep_protocol::Charter;
 use tempfile::TempDir;
 use toml::Spanned;
 
@@ -18,11 +19,22 @@ pub(super) type JobTable = BTreeMap<String, Spanned<Value>>;
 /// Answers a request to prepare a job. Both are JSON.
 pub type JobPreparer = fn(request: &str) -> Result<String, String>;
 
+/// Says why no volunteer could train a charter's job from its first weights, if that is so.
+pub type JobChecker = fn(charter: &Charter) -> Result<(), String>;
+
 static PREPARER: OnceLock<JobPreparer> = OnceLock::new();
+static CHECKER: OnceLock<JobChecker> = OnceLock::new();
 
 /// Lets this process read files that have a `[job]`.
-pub fn prepare_jobs_with(preparer: JobPreparer) {
+pub fn prepare_jobs_with(preparer: JobPreparer, checker: JobChecker) {
     PREPARER.get_or_init(|| preparer);
+    CHECKER.get_or_init(|| checker);
+}
+
+/// Refuses a finished charter whose job does not fit its tensors. A job cannot be amended.
+pub(super) fn check(charter: &Charter) -> Result<(), Flaw> {
+    let checker = CHECKER.get().filter(|_| charter.clauses.job.is_some());
+    checker.map_or(Ok(()), |checker| checker(charter).map_err(Flaw::Job))
 }
 
 #[derive(Deserialize)]

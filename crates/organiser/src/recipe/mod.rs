@@ -22,7 +22,7 @@ use toml::Spanned;
 pub use self::error::{Flaw, RecipeError};
 use self::error::{Mistake, checked};
 use self::job::JobTable;
-pub use self::job::{JobPreparer, prepare_jobs_with};
+pub use self::job::{JobChecker, JobPreparer, prepare_jobs_with};
 use self::settings::{Group, OptimizerTable, ScheduleTable, VolunteersTable};
 use crate::{Volunteers, checkpoint_interval, codec_for};
 
@@ -231,6 +231,7 @@ impl Recipe {
             let largest = charter.model.averaged().max_by_key(|buffer| buffer.parameters()).filter(|_| !has_lamb);
             return Err(in_weights(largest.map_or(Flaw::TooLargeForLamb, |it| Flaw::TooManyBuffers(it.name.clone()))));
         }
+        job::check(&charter).map_err(in_weights)?;
         let (schedule_reached, rendezvous) = (weights.schedule_steps, file.rendezvous);
         Ok(Self { charter, rendezvous, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers })
     }

@@ -1,0 +1,132 @@
+"""`init` signs only a job that is plain data, and that a volunteer can train rightly."""
+
+import json
+import math
+
+import pytest
+import swarmstep
+import torch
+from safetensors.torch import load_file, save_file
+from swarmstep import _core
+from swarmstep.jobs import description, models, shard
+from test_train import CONFIG, MODEL_JOB, RUN, TEXT, prepared
+
+SIZES = {"vocab_size": 128, "hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1}
+SIZES |= {"num_attention_heads": 2, "num_key_value_heads": 2}
+LLAMA = SIZES | {"model_type": "llama"}
+BART = {"model_type": "bart", "vocab_size": 128, "d_model": 32, "decoder_layers": 1, "decoder_ffn_dim": 32}
+
+
+@pytest.fixture
+def folder(tmp_path):
+    (tmp_path / "text.txt").write_text(TEXT * 200)
+    shard.main([str(tmp_path / "text.txt"), "--tokenizer=bytes", "--length=16", f"--out={tmp_path}/shards"])
+    return tmp_path
+
+
+def answer(folder, config, **table):
+    (folder / "config.json").write_text(json.dumps(config))
+    torch.manual_seed(0)
+    return prepared(folder, config="config.json", **table)
+
+
+def signed(folder, config):
+    """The config as a volunteer makes it from the charter."""
+    return models.configure(description.read(answer(folder, config)["description"]).config)
+
+
+@pytest.mark.parametrize(
+    ("config", "words"),
+    [
+        (BART, "not that of the next token"),
+        (SIZES | {"model_type": "bert"}, "sees the tokens"),
+        # RoBERTa's positions begin at 2.
+        (SIZES | {"model_type": "roberta", "is_decoder": True, "max_position_embeddings": 16}, "a row of 16"),
+    ],
+)
+def test_a_model_that_would_not_learn_the_next_token_is_refused(folder, config, words):
+    assert words in answer(folder, config)["problem"]
+
+
+@pytest.mark.parametrize(
+    "kind",
+    [
+        {"model_type": "bert", "is_decoder": True},
+        {"model_type": "mixtral", "output_router_logits": True, "router_aux_loss_coef": 1.0},
+    ],
+)
+def test_a_decoder_and_a_routers_loss_are_taken(folder, kind):
+    assert signed(folder, SIZES | kind).model_type == kind["model_type"]
+
+
+def test_the_charter_keeps_infinity_private_fields_older_spellings_and_undeclared_numbers(folder):
+    mamba = SIZES | {"model_type": "mamba2", "num_heads": 4, "head_dim": 16, "n_groups": 1, "chunk_size": 16}
+    assert list(signed(folder, mamba).time_step_limit) == [0, math.inf]
+    assert signed(folder, SIZES | {"model_type": "opt", "_remove_final_layer_norm": True})._remove_final_layer_norm
+    older = {"rope_theta": 500.0, "rope_scaling": {"type": "linear", "factor": 2.0}, "head_dim": 8}
+    qwen = signed(folder, SIZES | {"model_type": "qwen2"} | older)
+    assert (qwen.rope_parameters["rope_theta"], qwen.rope_parameters["factor"], qwen.head_dim) == (500, 2, 8)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"attribute_map": {"note": "_attn_implementation"}, "note": "./mine"},
+        {"a_key_of_next_year": "./mine"},
+        {"per_layer_config": {"0": {"intermediate_size": 64, "note": "./mine"}}, "note": "other"},
+    ],
+)
+def test_no_undeclared_text_reaches_a_model_at_any_depth(keys):
+    alone = models.configure(LLAMA | keys)
+    inner = models.configure({"model_type": "fuyu", "text_config": LLAMA | keys}).text_config
+    assert "./mine" not in repr([vars(alone), vars(inner)])
+
+
+@pytest.fixture
+def base(folder):
+    """The tensors of a model that is saved in `base`."""
+    models.build(models.configure(LLAMA)).save_pretrained(folder / "base")
+    return {name: tensor.clone() for name, tensor in load_file(folder / "base/model.safetensors").items()}
+
+
+def test_a_checkpoint_is_refused_if_it_is_quantized_or_has_other_tensors(folder, base):
+    def refusal(tensors):
+        save_file(tensors, folder / "base/model.safetensors", {"format": "pt"})
+        return prepared(folder, model="base")["problem"]
+
+    assert "lacks" in refusal({f"_orig_mod.{name}": tensor for name, tensor in base.items()})
+    assert "lm_head.weight_scale" in refusal(base | {"lm_head.weight_scale": torch.ones(1)})
+    (folder / "base/config.json").write_text(json.dumps(LLAMA | {"quantization_config": {"quant_method": "fp8"}}))
+    assert "is quantized" in refusal(base)
+
+
+def test_an_index_may_name_only_safetensors(folder, base):
+    (folder / "base/model.safetensors").rename(folder / "base/part.safetensors")
+    torch.save(base, folder / "base/part.bin")
+
+    def with_index_of(name):
+        index = {"metadata": {}, "weight_map": dict.fromkeys(base, name)}
+        (folder / "base/model.safetensors.index.json").write_text(json.dumps(index))
+        return prepared(folder, model="base")
+
+    assert "its index names part.bin" in with_index_of("part.bin")["problem"]
+    assert with_index_of("part.safetensors")["rows"]
+    first = load_file(folder / "first")
+    assert all(first[name].equal(tensor) for name, tensor in base.items())
+
+
+def test_weights_that_do_not_fit_the_jobs_model_are_refused(folder, capfd):
+    (folder / "config.json").write_text(json.dumps(CONFIG))
+    (folder / "run.toml").write_text('weights = "own.safetensors"\n' + RUN + MODEL_JOB)
+    for layers in (2, 1):
+        swarmstep.save_weights(models.build(models.configure(CONFIG | {"n_layer": layers})), folder / "own.safetensors")
+        code = _core.command(["swarmstep", "init", f"{folder}/run.toml", f"--dir={folder}/run"])
+        assert (code == 0) == (folder / "run").exists() == (layers == 1)
+    assert "transformer.h.1" in capfd.readouterr().err
+
+
+@pytest.mark.parametrize(
+    "source", ["example.org/shards", "https:/example.org", "http://", "http://a:b/", "http://me:pw@a/", "http://a/#b"]
+)
+def test_a_source_from_which_nothing_could_be_fetched_is_refused(folder, source):
+    assert answer(folder, CONFIG, sources=[source])["key"] == "sources"
