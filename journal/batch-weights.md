@@ -1,38 +1,47 @@
-# A batch's weight
+# Reading a batch's weight from its loss
 
-The usual loss of a language model is a mean over tokens, and the swarm weighed batches by rows. With padded rows the
-step was then not the one that one process takes: a real model's was off by 13%. The target must still count rows, since
-rows are what has ids and must not repeat.
+**The problem.** Hooks counted the labels that a module was called with, and rewrote gradients during `backward()`. That described what a module returned, and not what the loop differentiated.
+WRONG 110 to 121 all came of it. The tests had one peer, where a wrong weight cancels.
 
-So a batch has a weight, by default its samples. A pile is the sum of weight times mean gradient, and the second level
-divides by the sum of the weights. The question was where the weight travels, given that stored seals must keep their bytes.
-The options were compared on paper, and only the last was built.
+## The design
 
-| option | for | against |
-| --- | --- | --- |
-| Scale the gradient by the batch's tokens a row over a constant | no change to the protocol | the divisor is wrong unless the constant is the epoch's mean, which nobody knows in time |
-| One more coordinate of the gradient | the sums carry it | every owner needs it, and a lossy codec rounds it |
-| In the parts' labels only | the seal is untouched | the seal's loss cannot be weighted and its update cannot be recomputed. No id covers the weight, so each chunk needs a divisor of its own |
-| **A third variant of the contribution's optional loss** | the seal records it, and ids cover it | a folder with such a seal needs format 5 |
+| file | job |
+| --- | --- |
+| `passes.py` | Intercepts each backward pass |
+| `means.py` | Reads its loss as a sum of terms, each with a count. The gradient that reaches a term is its coefficient |
+| `compiled.py` | Puts an operator behind each reduction of a graph before that is compiled, which reports the same terms |
+| `calls.py` | Marks the losses of modules that are given labels |
+| `weighing.py` | Decides the weight, or refuses |
+| `tokens.py`, `corrections.py` | Keep account of a step's passes, and turn a mean of means into the mean over all labels |
 
-We had begun from the rule that `Contribution` cannot change, and designed the third. But an `Option` is stored as an enum
-of two variants, and a third can follow. A contribution whose batches all weigh their samples has the bytes and the ids that it
-had at 5a969e5. One with a weight has nine bytes more.
+## What lost
 
-## Details
+| option | why |
+| --- | --- |
+| Demand exactly one mean | It refuses penalties, which any weight suits |
+| Hand in each accumulated batch by itself | It passes `unscale_` by, and would load parameters in mid-step |
+| Run the first step eagerly, to learn how a compiled loss counts | Built as a prototype. The setting is global, it may need more memory, and it had to refuse `ignore_index=0` |
+| Run a compiled loss's last operations eagerly | They would leave the graph's autocast regions, and not be fused |
+| Refuse every padded cross-entropy of a loop's own | Its count is in plain view |
+| Weigh by any mean or divisor of a loop's own | `total / width / rows` and `total / tokens / N` look alike, and a wrong count would spoil loops that are right. Such counts are only checked against the rows |
+| Replace each module's `forward` | `DataParallel` copies a module's attributes, and it does nothing for a loop's own loss |
 
-- **Owners work the divisor out themselves.** A part's label has its input's samples and weight, and the id under which
-  the owner files it is a hash of both. A false label gives an id that no set names. `Set` is as it was.
-- **Weights are f64, added in the seal's order.** Counts of tokens are exact, and so the divisor of a run without weights has the same bits as before.
-- **Limits bound the mean.** They were `gradient_limit` times the samples, which would refuse a gradient that is multiplied by 4,096 tokens a row. Now they are
-  times the weight. A batch may weigh up to 1e12. Below 1e-25 it counts as zero, because the product would underflow.
-- **A batch of weight zero counts its rows and nothing else.** Cross-entropy over no tokens is NaN, so its gradient is not
-  read. An epoch of only such batches takes a step with a gradient of zero.
+## The sweep
 
-## What was checked
+676 classes of transformers 5.27 are listed for causal, masked and sequence-to-sequence language modelling, for text from images, for classification of tokens and of sequences, and for question answering. 534 could be built with a tiny configuration and run on text alone.
+For each, one padded row and an accumulation of two and three rows were weighed, uncompiled, and compared with one batch of all six. All 534 were within 0.1%, with no warning or refusal.
 
-Three real peers match NumPy's weighted mean to 1e-5 at f32 with weights from 0 to 40,000 a row, and within each codec's noise with units of 1e-4 to 1e9
-(`python/tests/test_updates.py`). Seventy peers in several groups, of which some freeze, get the exact state (`crates/protocol/tests/hostile/weights.rs`).
-`make outside CASE=weights-and-clipping` recomputed 20 of 20 updates, on one seed.
+## What it rests on
 
-A member can claim any weight, and so outweigh all others, within `gradient_limit`. It could do much the same by claiming samples.
+`_engine_run_backward`, `OutputGraph.call_user_compiler` and the saved values of autograd's nodes are private to PyTorch. The tests pass on 2.8 and 2.16, and older versions were not tried.
+
+## What it cannot see
+
+- A loop's own mean that is written as a product, such as `(losses * weights).sum()`, has no count. It weighs by rows.
+- A batch with no label, whose count is clamped to 1, weighs 1.
+- A loss that relates a batch's rows to each other has no exact weight, and is warned of only if its counts show that.
+
+## An edit through `.data`
+
+Each `.data` has a count of writes of its own, so an edit that was undone exactly went unnoticed. A full comparison at every step costs LoRA [a thousand adds](graphics-cards.md#edited-parameters).
+`Parameter.data` now gives a watched parameter's aliases one shared count, which views inherit. NumPy, and an alias from before the optimizer, still pass it by.

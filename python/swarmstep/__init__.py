@@ -20,6 +20,7 @@ from .errors import (
     RunEndedError,
     StoppedError,
     SwarmstepError,
+    WeightError,
 )
 
 if TYPE_CHECKING:
@@ -62,6 +63,7 @@ __all__ = [
     "RunEndedError",
     "StoppedError",
     "SwarmstepError",
+    "WeightError",
 ]
 
 if not TYPE_CHECKING:

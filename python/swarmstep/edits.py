@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from . import devices
+from . import data_writes, devices
 
 ALWAYS_READ_VALUES = 1 << 20
 """A CPU reads so many in less time than the rest of a step takes."""
@@ -43,14 +43,15 @@ class _Sample:
 class Edits:
     """Compares the parameters with what was loaded into them.
 
-    PyTorch's own count of writes misses those through `.data` or NumPy, and has those that change nothing. So it only
-    says when to compare sooner than is done anyway: before a sum of gradients leaves, and before a state is loaded.
+    The counts of writes miss those through NumPy or an older `.data`, and have those that change nothing. So they only
+    say when to compare sooner than is done anyway: before a sum of gradients leaves, and before a state is loaded.
     An edit may be undone by then, so each step also looks at a sample.
     """
 
     def __init__(self, trained: Sequence[Tensor], frozen: Sequence[Tensor]) -> None:
         self._trained, self._frozen, self._all = trained, frozen, [*trained, *frozen]
         self._counted = [it for it in self._all if _counts_writes(it)]
+        self._data_counters = [data_writes.counter_of(it) for it in self._counted if _is_dense(it.detach())]
         self._is_small = sum(it.numel() for it in self._all) <= ALWAYS_READ_VALUES
         self._wary_steps: float = FIRST_STEPS
         self._trained_hash = self._frozen_hash = b""
@@ -95,7 +96,7 @@ class Edits:
         self._wary_steps = math.inf
 
     def _current_versions(self) -> list[int]:
-        return [it._version for it in self._counted]
+        return [it._version for it in self._counted] + [it.writes() for it in self._data_counters]
 
 
 def _counts_writes(tensor: Tensor) -> bool:

@@ -29,6 +29,10 @@ class DataSetError(SwarmstepError):
     """The data set is too small for distinct rows, is not the run's, or its batches are being miscounted."""
 
 
+class WeightError(SwarmstepError):
+    """What a batch's loss is the mean of cannot be told, so the loop must say it."""
+
+
 class JobError(SwarmstepError):
     """A run's job cannot be prepared, or cannot be trained on this machine."""
 

@@ -41,6 +41,11 @@ class Gradients:
         written = (it for it in gradients if not _is_cleared(it))
         return not any(getattr(it, _WRITTEN_AT, None) == it._version or _has_values(it) for it in written)
 
+    def were_replayed(self) -> bool:
+        """Whether the cleared gradients have been filled without autograd, as by a CUDA graph."""
+        gradients = [parameter.grad for parameter in self._parameters if parameter.grad is not None]
+        return all(map(_is_cleared, gradients)) and any(map(_has_values, gradients))
+
     def collect(self) -> bool:
         """Puts back the tensors that the loop has refilled, and says whether there is a gradient to hand in."""
         for parameter in self._parameters:

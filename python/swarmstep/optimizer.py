@@ -23,8 +23,9 @@ from .ranks import Ranks
 from .records import Batch, Run
 from .sampler import Sampler
 from .sums import Sums
-from .tokens import Tokens
+from .tokens import Tokens, Weighing
 from .verdict import Number, Verdict, known, number
+from .weighing import Step
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -88,12 +89,15 @@ class Optimizer(Member, torch.optim.Optimizer):
     _step_supports_amp_scaling = True
     # `step` has two wrappers.
     _STEP_DEPTH = 3
+    _WEIGHT_ADVICE = "call step(weight=N), where N is how many tokens or rows the gradient is the mean of"
     _grad_scale: torch.Tensor | None = None
     # The GradScalers that have stepped, the latest last, and what they had on record when the gradients were cleared.
     _scalers: Sequence[weakref.ref[torch.amp.GradScaler]] = ()
     _cleared_records: Sequence[object] = ()
     # Since a scaler's last step.
     _was_interrupted = False
+    # What a framework has divided each batch's loss by. A step may have fewer batches.
+    _divisor = 1
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -128,8 +132,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         # Schedulers that cycle the momentum look for this key.
         self.defaults = {"momentum": None}
         self._shown_groups: list[dict[str, object]] = []
-        self._gradients = Gradients(parameter for group in self.param_groups for parameter in group["params"])
-        self._tokens = Tokens(self._model, self._gradients.were_discarded)
+        trained = [parameter for group in self.param_groups for parameter in group["params"]]
+        self._gradients = Gradients(trained)
+        self._tokens = Tokens(self._model, trained, self._gradients.were_discarded, self._WEIGHT_ADVICE)
         self._exemption = clipping.Exemption(self._model.parameters(), run.clip_norm)
         self._sums = Sums(self._node, self._local.edits)
         self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, self._exemption, self._sums)
@@ -230,7 +235,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         `loss` is that mean, for the run's loss curve.
 
         If the loss is a mean over something else than rows, such as tokens, `weight` is how many of those there are.
-        They are counted here if the model is called with `labels`, as in `transformers`.
+        Without it they are counted here, and `WeightError` is raised if the loss does not show them.
         """
         if closure is not None:
             if not callable(closure):
@@ -249,12 +254,12 @@ class Optimizer(Member, torch.optim.Optimizer):
         used = self._used(batches, samples)
         overflowed, loss_scale = (number(it, card) for it in self._scaling())
         scale: Number = 1.0 if loss_scale is None else 1.0 / loss_scale
-        if weighing := self._tokens.weigh(batches, count_samples(used)):
+        weighing = self._weigh(used, batches, mean_loss) if weight is None and used else None
+        if weighing:
             scale *= weighing.scale
-            mean_loss = mean_loss if mean_loss is None or weighing.loss is None else weighing.loss
-            if batch_weight is None:
-                batch_weight = number(weighing.tokens, card)
-                self._note_weight(cast(Number, batch_weight), count_samples(used))
+            batch_weight, mean_loss = number(weighing.weight, card), weighing.loss
+            if batch_weight is not None:
+                self._note_weight(batch_weight, count_samples(used))
         parts = self._local.gradient() if self._gradients.collect() else []
         edited = self._sums.finds_edits()
         if edited:
@@ -264,8 +269,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         if flaw and (batch_weight := number(batch_weight, None)) == 0:
             flaw = None
         flaw = self._doubt_the_scaler() or flaw
-        if weighing and weighing.is_spoiled:
-            flaw = flaw or _Flaw("mixed_losses", "steps that accumulate batches alternate with steps that do not")
+        if weighing and weighing.is_in_doubt:
+            flaw = flaw or _Flaw("mixed_losses", "the loss adds a changing number of means over different counts")
         if self._ranks.may_be_mixed(parts):
             flaw = flaw or _Flaw("repeated", "another rank of the process group had the same gradient")
         self._dropped = self._dropped + 1 if flaw else 0
@@ -298,6 +303,18 @@ class Optimizer(Member, torch.optim.Optimizer):
         self.zero_grad(set_to_none=False)
         self._hand_in([], 1.0, [])
         self._take_turn(reload=self._sums.finds_edits())
+
+    def _weigh(self, used: Sequence[Batch] | int, batches: int, loss: Number | None) -> Weighing:
+        is_stream, call = isinstance(used, int), _scalers_call()
+        step = Step(
+            rows=[used] if isinstance(used, int) else [len(batch.rows) for batch in used],
+            batches=batches,
+            is_stream=is_stream,
+            has_others_rows=is_stream and self._ranks.may_stand_for_others(),
+            loss_scale=1.0 if call is None else call["self"]._scale,
+            shortfall=max(self._divisor / max(batches, 1), 1.0),
+        )
+        return self._tokens.weigh(step, loss, self._gradients.were_replayed)
 
     def _card_to_run_ahead_of(self, samples: int | None) -> torch.device | None:
         """The model's device, if this step can do without its results.

@@ -66,6 +66,10 @@ class Ranks:
             self._refuse_wrappers()
         self._has_stepped = True
 
+    def may_stand_for_others(self) -> bool:
+        """Whether this rank's gradient may have other ranks' rows, of which its own loss knows nothing."""
+        return self._enrol() and not self._partners(dist.group.WORLD)
+
     def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
         """Whether a loop's own `all_reduce` may have mixed this gradient. Raises once that is sure.
 
@@ -169,6 +173,9 @@ class UnmixedRanks(Ranks):
 
     def check(self) -> None:
         self._was_mixed, self._has_stepped = not self._has_stepped and self.unmix(), True
+
+    def may_stand_for_others(self) -> bool:
+        return False
 
     def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
         return self._was_mixed

@@ -33,6 +33,11 @@ class Net(nn.Module):
         return nn.functional.cross_entropy(logits.flatten(0, 1).float(), labels.flatten())
 
 
+def uncounted(parameter):
+    """A `.data` whose writes nothing counts, as if it had been taken before the optimizer was made."""
+    return torch.Tensor.data.__get__(parameter)
+
+
 @pytest.fixture(params=[StandInCard, *[RealCard][: torch.cuda.is_available()]])
 def card(request, monkeypatch):
     card, at = request.param(), devices.at
@@ -179,14 +184,14 @@ def test_a_card_that_gives_only_garbage_for_a_while_closes_no_epoch_and_then_goe
 @pytest.mark.parametrize("edit", [torch.Tensor.neg_, lambda it: it.copy_(it.flip(1)), lambda it: it[99, 99].add_(1e-6)])
 def test_an_edit_that_pytorch_does_not_count_is_caught_before_the_sum_leaves(office, card, name, edit):
     loop = Loop(office, card)
-    edit(getattr(loop.model, name).weight.data)
+    edit(uncounted(getattr(loop.model, name).weight))
     with pytest.warns(UserWarning, match="they are restored"):
         loop.go_to(1)
     loop.wait_for_drops()
     lost = loop.optimizer.status()["drop_reasons"]["parameters_changed"]
     # The next costs one batch.
     loop.step()
-    edit(getattr(loop.model, name).weight.data)
+    edit(uncounted(getattr(loop.model, name).weight))
     with pytest.warns(UserWarning, match="they are restored"):
         loop.go_to(2)
     loop.assert_drops(parameters_changed=lost + 1)
@@ -202,7 +207,7 @@ def test_so_is_one_that_is_undone_after_a_step(office, card, monkeypatch, name, 
         monkeypatch.setattr(edits, "ALWAYS_READ_VALUES", 0)
         card = devices.at(torch.device("cpu"))
     loop = Loop(office, card)
-    weights = getattr(loop.model, name).weight.data
+    weights = uncounted(getattr(loop.model, name).weight)
     with pytest.warns(UserWarning, match="they are restored"):
         before = weights.clone()
         weights.neg_()
@@ -226,11 +231,26 @@ def test_so_is_one_that_a_new_state_would_overwrite_while_its_sum_stays_open(off
         while not has_edited or optimizer.epoch < has_edited + 2:
             if not has_edited and optimizer.epoch >= edits.FIRST_STEPS and optimizer.tag == optimizer.epoch + 2:
                 wait_until(lambda: optimizer.status()["epoch"] > optimizer.epoch)
-                model["edited"].data.fill_(1)
+                uncounted(model["edited"]).fill_(1)
                 has_edited, edited_at = optimizer.tag, optimizer.epoch
             (model["edited"] * model["marker"] + model["moving"]).sum().backward()
             optimizer.step(batches=len(list(islice(batches, 1 if has_edited else 64))))
     assert model["marker"].item() == 0
+
+
+@pytest.mark.parametrize("name", ["head", "frozen"])
+def test_an_edit_of_one_value_through_data_costs_its_sum_though_it_is_undone(office, card, name):
+    loop = Loop(office, card)
+    row = getattr(loop.model, name).weight.data[7]
+    loop.step(card.forbidding_waits())
+    before = row.clone()
+    row[5] = 50
+    with pytest.warns(UserWarning, match="they are restored"):
+        loop.step()
+    row.copy_(before)
+    loop.go_to(2)
+    loop.assert_is_sgd()
+    loop.assert_drops(parameters_changed=edits.FIRST_STEPS + 2)
 
 
 def test_a_model_may_be_moved_to_the_card_after_it_has_joined(office, card, monkeypatch):

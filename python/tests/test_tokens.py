@@ -476,3 +476,88 @@ def test_a_loss_that_adds_means_over_different_counts_brings_one_warning(office)
     with pytest.warns(UserWarning, match="means over different numbers of labels") as warned:
         train(optimizer, lambda rows: loss_of(model, rows, next_sentence_label=rows % 2))
     assert len(warned) == 1
+
+
+def own_loss(model, rows):
+    logits = model(INPUTS[rows]).logits
+    return nn.functional.cross_entropy(logits[:, :-1].flatten(0, 1), LABELS[rows, 1:].flatten())
+
+
+def through_forward(model, rows):
+    return model.forward(INPUTS[rows], labels=LABELS[rows]).loss
+
+
+def beside_another_model(model, rows):
+    nn.functional.cross_entropy(nn.Linear(1, 2)(torch.ones(9, 1)), torch.ones(9, dtype=torch.int64)).backward()
+    return own_loss(model, rows)
+
+
+def after_a_discarded_loss(model, rows):
+    own_loss(model, list(range(9))).backward()
+    model.zero_grad()
+    return own_loss(model, rows)
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize("way", [own_loss, through_forward, beside_another_model, after_a_discarded_loss])
+def test_a_cross_entropy_that_no_module_is_seen_to_make_weighs_by_its_labels_too(office, way):
+    model, reference, optimizer = begin(office)
+    train(optimizer, lambda rows: way(model, rows))
+    assert_matches(model, reference, optimizer)
+
+
+def test_it_does_if_it_is_scaled_and_accumulated_and_the_backward_pass_is_in_a_compiled_function(office):
+    model, reference, optimizer = begin(office)
+    loader, scaler = batches(optimizer, 6), torch.amp.GradScaler("cpu")
+    backward = torch.compile(lambda loss: loss.backward(), backend="eager")
+    while optimizer.epoch < 2:
+        parts = [next(loader) for _ in range(2)]
+        for rows in parts:
+            backward(scaler.scale(own_loss(model, rows) * causal_tokens(rows) / causal_tokens(torch.cat(parts))))
+        scaler.step(optimizer, batches=2)
+        scaler.update()
+    assert_matches(model, reference, optimizer)
+
+
+class TwoMeans(OwnCausal):
+    def forward(self, input_ids, labels):
+        errors, mask = self.table(input_ids)[..., 0] - labels, labels >= 0
+        return (errors.abs() * mask).sum() / mask.sum() + (errors.square() * mask).sum() / mask.sum()
+
+
+class WeightedSum(OwnCausal):
+    def forward(self, input_ids, labels):
+        weights = (labels >= 0) / (labels >= 0).sum()
+        return (self.table(input_ids)[..., 0] - labels).square().flatten() @ weights.flatten()
+
+
+@pytest.mark.parametrize(("build", "is_compiled"), [(WeightedSum, False), (WeightedSum, True)])
+def test_float_labels_for_each_token_that_cannot_be_counted_are_refused_unless_the_loop_weighs_them(
+    office, build, is_compiled
+):
+    def loss(model, rows):
+        return model(INPUTS[rows], LABELS[rows] / VOCABULARY)
+
+    model, reference, optimizer = begin(office, build)
+    called = torch.compile(model, backend="aot_eager", fullgraph=True) if is_compiled else model
+    with pytest.raises(swarmstep.WeightError, match=r"step\(weight=N\)"):
+        train(optimizer, lambda rows: loss(called, rows))
+    loader = batches(optimizer)
+    while optimizer.epoch < 2:
+        loss(called, rows := next(loader)).backward()
+        optimizer.step(weight=(LABELS[rows] >= 0).sum())
+    assert_matches(model, reference, optimizer, loss)
+
+
+@pytest.mark.parametrize("mean", [lambda it: it.mean(0).mean(), lambda it: it.mean() + it.square().mean()])
+def test_float_labels_of_whole_rows_weigh_by_rows(office, mean):
+    class Regressor(OwnCausal):
+        def forward(self, input_ids, labels):
+            return mean((self.table(input_ids).mean(1)[:, :3] - labels).square())
+
+    def loss(model, rows):
+        return model(INPUTS[rows], INPUTS[rows, :3] / VOCABULARY)
+
+    model, reference, optimizer = begin(office, Regressor)
+    train(optimizer, lambda rows: loss(model, rows))
+    assert_matches(model, reference, optimizer, loss)

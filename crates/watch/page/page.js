@@ -32,7 +32,7 @@ const DROP_REASONS = {
   scaler: "the GradScaler overflowed, or may not have unscaled",
   parameters_changed: "the loop had changed the parameters",
   rows_unknown: "the sampler could not tell the rows",
-  mixed_losses: "the loop began or ceased to accumulate batches",
+  mixed_losses: "its loss added parts with different counts",
   interrupted: "an error or an interrupt cut a step short",
   repeated: "the rows or the gradient were repeated",
   missed_epoch: "the epoch closed first, or left the contribution out",

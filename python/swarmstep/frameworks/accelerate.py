@@ -65,7 +65,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
 
     def backward(self, loss: torch.Tensor, **keywords: Any) -> None:
         super().backward(loss, **keywords)
-        self.swarm.note_backward(loss.detach() / self.gradient_accumulation_steps)
+        self.swarm.note_backward(loss.detach() / self.gradient_accumulation_steps, self.gradient_accumulation_steps)
 
     def load_state(self, *arguments: Any, **keywords: Any) -> None:
         """Restores all but the weights, which are the swarm's."""

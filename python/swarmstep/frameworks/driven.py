@@ -11,7 +11,7 @@ from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSa
 
 from ..distributed import DistributedOptimizer
 from ..errors import DataSetError
-from ..member import Invitation, Settings
+from ..member import Invitation, Settings, checked_weight
 from ..optimizer import Optimizer
 
 _LOADERS_SETTINGS = (
@@ -23,13 +23,21 @@ _LOADERS_SETTINGS = (
 class DrivenOptimizer(Optimizer):
     """It counts the batches that its loader gives out, and is told of each backward pass."""
 
+    _WEIGHT_ADVICE = "call swarm.weigh(N) where you make each batch's loss, if that is the mean of N tokens or rows"
     _given = _backwards = 0
     _loss: torch.Tensor | None = None
     last_rate = 0.0
     """The first group's learning rate in the epoch that the last batch counted toward."""
 
-    def note_backward(self, loss: torch.Tensor) -> None:
-        """The gradient of `loss` has been added to the parameters'."""
+    def weigh(self, count: torch.Tensor | float) -> None:
+        """Takes the place of `step(weight=...)`: says how many things this batch's loss is the mean of."""
+        # The same code may make the loss of an evaluation.
+        if torch.is_grad_enabled():
+            self._tokens.stated = checked_weight(float(count))
+
+    def note_backward(self, loss: torch.Tensor, divisor: int) -> None:
+        """The gradient of `loss`, which is a batch's mean over `divisor`, has been added to the parameters'."""
+        self._divisor = divisor
         self._backwards += 1
         self._loss = loss.detach().float().sum() + (0.0 if self._loss is None else self._loss)
 

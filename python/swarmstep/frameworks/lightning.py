@@ -61,7 +61,8 @@ class _Peer(lightning.Callback):
 
     def on_before_backward(self, trainer: Any, pl_module: lightning.LightningModule, loss: torch.Tensor) -> None:
         scale = getattr(trainer.scaler, "_scale", None)
-        self._joiner.optimizer.note_backward(loss if scale is None else loss.detach() / scale)
+        unscaled = loss if scale is None else loss.detach() / scale
+        self._joiner.optimizer.note_backward(unscaled, trainer.accumulate_grad_batches)
 
     def on_before_optimizer_step(self, *_: Any, **__: Any) -> None:
         """`training_step` may have returned `None`."""

@@ -6,6 +6,7 @@ from typing import Any, cast
 import torch
 import transformers
 
+from .. import labels
 from ..member import Invitation, Settings
 from .driven import DrivenOptimizer, Joiner, Loader, RunsSchedule
 
@@ -58,10 +59,27 @@ class Trainer(transformers.Trainer):
     def _get_learning_rate(self) -> float:
         return self.swarm.last_rate
 
-    def training_step(self, *arguments: Any, **keywords: Any) -> torch.Tensor:
-        loss = super().training_step(*arguments, **keywords)
-        self.swarm.note_backward(loss)
+    def training_step(self, model: Any, inputs: Any, num_items_in_batch: Any = None) -> torch.Tensor:
+        """Each batch's loss is its own mean, over the number of batches. Many models ignore `num_items_in_batch`."""
+        batches, before = self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps
+        self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = 1, batches
+        try:
+            loss = super().training_step(model, inputs, self._items_in(inputs)) / batches
+        finally:
+            self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = batches, before
+        self.swarm.note_backward(loss, batches)
         return loss
+
+    def _items_in(self, inputs: Any) -> Any:
+        """What a loss of the user's may divide by. A stock one is left to count for itself."""
+        is_stock = getattr(self.compute_loss, "__func__", None) is transformers.Trainer.compute_loss
+        if is_stock and self.compute_loss_func is None and self.args.n_gpu <= 1:
+            return None
+        # transformers counts the first label too for some models that never predict it, such as GPT-2.
+        if "labels" in inputs and labels.skipped_columns(cast(torch.nn.Module, self.model)):
+            inputs = {"shift_labels": inputs["labels"][..., 1:], **inputs}
+        items = self._get_num_items_in_batch([inputs], self.args.device)
+        return items.long() if isinstance(items, torch.Tensor) else items
 
 
 class _Stopper(transformers.TrainerCallback):

@@ -1,0 +1,218 @@
+"""Makes compiled code tell the backward pass what its loss is the mean of.
+
+Autograd shows a compiled function as one node. So before a graph is compiled, an operator is put behind each reduction
+in it. That changes no value, and its backward reports the term that `means.py` would have read.
+"""
+
+import functools
+import inspect
+import math
+import operator
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import torch
+from torch import Tensor, fx
+from torch._dynamo.output_graph import OutputGraph
+from torch.nn import functional
+
+from . import means, passes
+from .means import Call, Kind, Origin, Term
+
+_NO_CALL = -1
+_DIVISIONS = (operator.truediv, operator.itruediv, torch.div, torch.divide, torch.true_divide, "div", "div_", "divide")
+_CROSS_ENTROPIES = (functional.cross_entropy, functional.nll_loss)
+
+
+def mark(loss: Tensor, call: Call, key: int) -> None:
+    """Does the work of `means.mark` in code that is being traced. `key` stands for the module."""
+    count = loss.new_zeros(()) if call.declared_count is None else torch.as_tensor(call.declared_count)
+    flags = [int(call.has_tokens), int(call.has_items), int(call.declared_count is not None)]
+    loss.copy_(_watched(loss.clone(), count, f"call {call.module}", [key, call.rows, call.uses_of_a_label, *flags]))
+
+
+@functools.cache
+def intercept() -> None:
+    compile_graph = OutputGraph.call_user_compiler
+
+    @functools.wraps(compile_graph)
+    def annotating(self: OutputGraph, module: fx.GraphModule, *arguments: Any, **keywords: Any) -> Any:
+        if passes.readers and not self.export:
+            _annotate(module, _NO_CALL)
+        return compile_graph(self, module, *arguments, **keywords)
+
+    OutputGraph.call_user_compiler = annotating  # type: ignore[method-assign,assignment]
+
+
+def _annotate(module: fx.GraphModule, outer_key: int) -> None:
+    nodes = list(module.graph.nodes)
+    # The innermost call that each node's loss is part of.
+    keys: dict[fx.Node, int] = {}
+    for node in nodes:
+        if "swarmstep" in str(node.target) and "watched" in str(node.target):
+            keys = dict.fromkeys(_losses_in(node), node.args[3][0]) | keys
+    notes: dict[tuple[fx.Node, bool | None], tuple[Term, Any, int]] = {}
+    for node in nodes:
+        if not _is_fused(node):
+            for name in (it.target for it in node.all_input_nodes if it.op == "get_attr"):
+                if isinstance(inner := getattr(module, name, None), fx.GraphModule):
+                    _annotate(inner, keys.get(node, outer_key))
+        for place, is_for_calls, term, sources in _terms(node, keys) if _is_loss(node) else ():
+            notes.setdefault((place, is_for_calls), (term, sources, keys.get(place, outer_key)))
+    for (place, is_for_calls), (term, sources, key) in notes.items():
+        # Whether the whole graph lies inside a call is known only when it runs.
+        flags = [is_for_calls is not False, is_for_calls is not True, term.counts_labels, term.is_staged]
+        users = list(place.users)
+        with module.graph.inserting_after(place):
+            noted = module.graph.call_function(_watch, (place, term.kind.value, [key, *map(int, flags)], sources))
+        noted.meta = dict(place.meta)
+        for user in users:
+            user.replace_input_with(place, noted)
+    if notes:
+        module.recompile()
+
+
+def _terms(node: fx.Node, keys: dict[fx.Node, int]) -> Iterator[tuple[fx.Node, bool | None, Term, Any]]:
+    """If the node is a reduction: where its term ends, whether that holds only inside or only outside a call, the
+    term, and what its count is worked out from."""
+    values = [it for it in node.all_input_nodes if _has_gradient(it)]
+    if any(map(_is_fused, node.all_input_nodes)) or _is_fused(node):
+        yield node, None, means.hidden(None), []
+    if all(map(_holds_losses, values)):
+        return
+    last = reduction = _example(node).grad_fn
+    # Some functions, such as `kl_div`, divide a sum by themselves.
+    while reduction.name().startswith(("Div", "Neg", "ToCopy")):
+        reduction = reduction.next_functions[0][0]
+    origin, how = Origin.of(reduction, _example(values[0]).shape), means.reduction_of(reduction)
+    given = _arguments(node) if node.target in (*_CROSS_ENTROPIES, functional.kl_div) else {}
+    if node.target in _CROSS_ENTROPIES and given["reduction"] == "mean":
+        are_soft = _example(given["target"]).is_floating_point()
+        term = Term(Kind.DIVIDED_SUM, None) if are_soft else Term(Kind.CROSS_ENTROPY, None, counts_labels=True)
+        yield node, None, term, {name: given[name] for name in ("input", "target", "weight", "ignore_index")}
+    elif given.get("reduction") == "batchmean":
+        yield node, None, origin.divided_sum(None, [], None), {"rows": given["input"]}
+    elif origin.is_parameter:
+        yield node, None, Term(Kind.PENALTY, None), []
+    elif how == means.MEAN:
+        stages = (it for it in node.graph.nodes if _has_gradient(it) and _example(it).grad_fn is origin.row_stage)
+        staged = [it for one in stages for it in one.all_input_nodes] if origin.row_stage is not None else []
+        yield node, None, origin.mean(None, None), {"rows": staged[0]} if staged else {"values": values[0]}
+    elif last.name().startswith(("Div", "NllLoss", "Generated")) and given.get("reduction") != "sum":
+        yield node, None, means.hidden(None), []
+    elif (how == means.SUM or given) and (divisions := list(_divisions_of(node))):
+        origin = origin._replace(are_log_probabilities=origin.are_log_probabilities or node.target in _CROSS_ENTROPIES)
+        of_call = [it for it in divisions if keys.get(it) == keys.get(divisions[0])]
+        of_loop = next((it for it in divisions if isinstance(_example(it.args[1]), Tensor)), divisions[0])
+        term = origin.divided_sum(None, [], getattr(_example(of_loop.args[1]), "dtype", None))
+        yield of_loop, False, term, [of_loop.args[1]]
+        yield of_call[-1], True, term, [it.args[1] for it in of_call]
+    else:
+        yield node, None, Term(Kind.SUM if how == means.SUM or given else Kind.OTHER, None), []
+
+
+def _arguments(node: Any) -> dict[str, Any]:
+    bound = inspect.signature(node.target).bind(*node.args, **node.kwargs)
+    bound.apply_defaults()
+    return bound.arguments
+
+
+def _example(node: object) -> Any:
+    return node.meta.get("example_value") if isinstance(node, fx.Node) else node
+
+
+def _has_gradient(node: object) -> bool:
+    value = _example(node)
+    is_plain = isinstance(value, Tensor) and not torch._C._functorch.is_functorch_wrapped_tensor(value)
+    return is_plain and value.requires_grad
+
+
+def _is_loss(node: fx.Node) -> bool:
+    return _has_gradient(node) and _example(node).ndim == 0 and _example(node).grad_fn is not None
+
+
+def _is_fused(node: fx.Node) -> bool:
+    return "autograd_function_apply" in str(node.target)
+
+
+def _holds_losses(node: fx.Node, joins: int = means.MOST_JOINS) -> bool:
+    inputs = [it for it in node.all_input_nodes if _has_gradient(it)]
+    return _is_loss(node) or (joins > 0 and bool(inputs) and all(_holds_losses(it, joins - 1) for it in inputs))
+
+
+def _losses_in(loss: fx.Node) -> set[fx.Node]:
+    """The nodes from a loss back to its reductions' inputs."""
+    found, todo = {loss}, [loss]
+    while todo:
+        new = set(todo.pop().all_input_nodes) - found
+        found |= new
+        todo += filter(_holds_losses, new)
+    return found
+
+
+def _divisions_of(node: fx.Node) -> Iterator[fx.Node]:
+    while user := next(filter(_holds_losses, node.users), None):
+        if user.target in _DIVISIONS and user.args[0] is node and not _has_gradient(user.args[1]):
+            yield user
+        node = user
+
+
+def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any) -> Tensor:
+    """Runs as a part of the graph."""
+    count, classes = 1, 0
+    if isinstance(sources, list):
+        factors: list[Any] = [it.flatten()[0] if isinstance(it, Tensor) else it for it in sources]
+        count = math.prod(factors)
+    elif "target" not in sources:
+        count = sources["rows"].shape[0] if "rows" in sources else sources["values"].numel()
+    else:
+        scores, target, weight = sources["input"], sources["target"], sources["weight"]
+        classes, is_used = scores.shape[scores.ndim > 1], target != sources["ignore_index"]
+        if target.is_floating_point():
+            count = scores.numel() // classes
+        else:
+            count = is_used.sum() if weight is None else (weight[target.long() * is_used] * is_used).sum()
+    counted = loss.new_ones((), dtype=torch.float32) * count
+    watched: Tensor = _watched(loss, counted.detach(), kind, [*numbers, classes])
+    return watched
+
+
+# A CUDA graph would leave out the note at each replay.
+@torch.library.custom_op("swarmstep::noted", mutates_args=(), tags=[torch.Tag.cudagraph_unsafe])
+def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]) -> Tensor:
+    # The compiled code reuses these tensors' memory, so they are copied.
+    if (one := passes.current()) is None:
+        return coefficient.clone()
+    if what.startswith("call "):
+        key, rows, uses, has_tokens, has_items, is_declared = numbers
+        module, declared = what.removeprefix("call "), count.clone() if is_declared else None
+        one.compiled_calls[key] = Call(module, rows, bool(has_tokens), bool(has_items), declared, uses)
+        return coefficient.clone()
+    key, holds_in_call, holds_in_loop, counts_labels, is_staged, classes = numbers
+    call, kind = one.compiled_calls.get(key) or one.enclosing_call(), Kind(what)
+    if holds_in_call if call else holds_in_loop:
+        term = means.hidden(call) if kind == Kind.HIDDEN else Term(kind, call)
+        if kind in (Kind.CROSS_ENTROPY, Kind.MEAN, Kind.DIVIDED_SUM):
+            term = Term(kind, call, [count.clone()], bool(counts_labels), bool(is_staged), classes)
+        term.coefficient = coefficient.sum()
+        one.reveal([(one.divided_outside() or term) if kind == Kind.SUM else term])
+    return coefficient.clone()
+
+
+@torch.library.custom_op("swarmstep::watched", mutates_args=())
+def _watched(loss: Tensor, count: Tensor, what: str, numbers: Sequence[int]) -> Tensor:
+    return loss.clone()
+
+
+def _keep_inputs(ctx: Any, inputs: tuple[Any, ...], output: Tensor) -> None:
+    ctx.save_for_backward(inputs[1])
+    ctx.rest = inputs[2:]
+
+
+def _backward(ctx: Any, coefficient: Tensor) -> tuple[Any, ...]:
+    return _noted(coefficient, *ctx.saved_tensors, *ctx.rest), None, None, None
+
+
+_watched.register_autograd(_backward, setup_context=_keep_inputs)
+_watched.register_fake(lambda loss, *_: torch.empty_like(loss))
+_noted.register_fake(lambda coefficient, *_: torch.empty_like(coefficient))

@@ -1,0 +1,257 @@
+"""Decides what a step weighs from the terms of its losses, or refuses it. See journal/batch-weights.md."""
+
+import math
+import warnings
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple, NoReturn
+
+from .errors import WeightError
+from .means import Count, Kind, Term
+from .passes import Pass
+
+EXACT = 1e-5
+_ROUGH = 1e-2
+"""A loss in bfloat16 has coefficients of eight bits."""
+_LEAST_WHOLE_SHARE = 0.7
+"""A loss that is one of several batches' has at most half the step. Label smoothing takes a little off a whole one."""
+
+
+class Step(NamedTuple):
+    """What the optimizer knows of the batches since its last step."""
+
+    rows: Sequence[int]
+    """Of each batch. A stream tells only their total."""
+    batches: int
+    is_stream: bool
+    has_others_rows: bool
+    """Whether the gradient may have other ranks' rows, of which this rank's loss knows nothing."""
+    loss_scale: Count
+    """A `GradScaler`'s."""
+    shortfall: float
+    """What a framework has divided each loss by, over the number of batches that came."""
+
+
+class Decision(NamedTuple):
+    weight: Count | None
+    """`None` stands for the rows."""
+    scale: float
+    """What turns the loop's gradient and loss into a mean."""
+    evens: bool = False
+    """Whether the passes are batches whose mean of means must become the mean over all their labels."""
+    is_in_doubt: bool = False
+    """Whether only the next step can show that this one's weight is right."""
+
+
+class Share:
+    """One backward pass's part in a step. With several terms, making one waits for the device."""
+
+    def __init__(self, one: Pass) -> None:
+        self.stated = one.stated
+        self.terms = [it for it in one.terms if it.kind != Kind.PENALTY and it.coefficient is not None]
+        if len(self.terms) > 1:
+            self.terms = [it for it in self.terms if _coefficient(it)] or self.terms
+        counted = [it for it in self.terms if it.may_be_weight]
+        self.leads = [it for it in counted if it.kind in (Kind.CROSS_ENTROPY, Kind.HIDDEN)]
+        """The terms whose counts add up to the weight: the cross-entropies, or else one of each call, or else one."""
+        if counted and not self.leads:
+            # Compiled code has its terms in another order, so they are chosen by their counts. The loop's own
+            # least count is the one without factors such as the number of classes.
+            counted = sorted(counted, key=lambda it: float(it.count)) if len(counted) > 1 else counted
+            self.leads = list({id(it.call): it for it in counted if it.call}.values()) or counted[:1]
+        self.sides = [it for it in self.terms if it not in self.leads]
+
+    @property
+    def weight(self) -> Count:
+        if self.stated is not None:
+            return self.stated
+        return sum(it.count / (it.call.uses_of_a_label if it.call and it.classes else 1) for it in self.leads)
+
+    @property
+    def coefficient(self) -> float:
+        """A framework gives all batches the same."""
+        return 1.0 if self.stated is not None else sum(map(_coefficient, self.leads))
+
+    @property
+    def due(self) -> float:
+        """What turns the pass's gradient into its weight times its mean's gradient. NaN if nothing does."""
+        return float(self.weight) / (self.coefficient or math.nan)
+
+    @property
+    def rows(self) -> int:
+        """Those that its calls were given."""
+        return sum({id(it.call): it.call.rows for it in self.leads if it.call}.values())
+
+    @property
+    def objective(self) -> frozenset[object]:
+        """Batches of one objective have the same."""
+        return frozenset(map(_objective, self.leads))
+
+    def is_sparse(self, rows: float) -> bool:
+        """Whether it has fewer labels than rows, and other terms than those that a model adds to its own loss."""
+        own = [it for it in self.sides if it.call and not it.factors and any(it.call is at.call for at in self.leads)]
+        return len(own) < len(self.sides) and float(self.weight) < rows
+
+
+class Weigher:
+    """It remembers earlier steps, since only two batches show whether a count follows the rows or another count."""
+
+    def __init__(self, takes_tokens: bool, advice: str) -> None:
+        self.takes_tokens, self._advice = takes_tokens, advice
+        self._counts_by_rows: dict[tuple[int, int], set[float]] = {}
+        self._proportions: dict[tuple[str, int], list[float]] = {}
+        self._is_inexact = False
+
+    def refuse(self, reason: str) -> NoReturn:
+        raise WeightError(f"this batch's weight is not known, as {reason}: {self._advice}")
+
+    def decide(self, passes: Sequence[Pass], step: Step) -> Decision:
+        shares = [Share(one) for one in passes]
+        if any(it.stated is not None for it in shares):
+            return self._as_stated(shares, step)
+        for share in shares:
+            self._refuse_unreadable(share)
+        counted = [it for it in shares if it.leads]
+        if not counted or step.has_others_rows:
+            self._check_that_counts_follow_rows(shares, step.rows)
+            return Decision(None, step.shortfall)
+        if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
+            return Decision(shares[0].weight, 1.0)
+        return self._combine(shares, step, may_even=not passes[0].is_look)
+
+    def _combine(self, shares: Sequence[Share], step: Step, may_even: bool) -> Decision:
+        """For a step of several terms, some of which have counts."""
+        counted, total_rows = [it for it in shares if it.leads], sum(step.rows)
+        leads = [term for it in counted for term in it.leads]
+        rows_add_up = sum(it.rows for it in shares) == total_rows
+        rows: Sequence[float] = step.rows
+        if len(rows) != len(shares):
+            rows = [it.rows if rows_add_up else total_rows / len(shares) for it in shares]
+        for share, size in zip(shares, rows, strict=True):
+            self._check_sides(share, size)
+
+        weight, scale, loss_scale = sum(float(it.weight) for it in counted), step.shortfall, float(step.loss_scale)
+        if all(_LEAST_WHOLE_SHARE < _coefficient(it) / loss_scale < 1 + _ROUGH for it in leads):
+            # The loop has not divided its losses. Each may be a sum over the count of them all, or be meant as one.
+            have_items = all(it.call and it.call.has_items for it in leads)
+            if _share_a_divisor(leads) and (have_items or len(leads) == len(counted)):
+                weight, scale, may_even = float(leads[0].count), 1.0, False
+            elif have_items:
+                scale = 1 / len(counted)
+
+        # A loss that no weight suits must not lose its other terms where it has few labels.
+        is_sparse = self._is_inexact and any(it.is_sparse(size) for it, size in zip(shares, rows, strict=True))
+        weight = max(weight, total_rows) if is_sparse else weight
+        is_mean = are_equal([sum(it.coefficient for it in counted) * scale, loss_scale], _ROUGH)
+        are_parts = len(shares) > 1 and (len(shares) == step.batches or (rows_add_up and is_mean))
+        if may_even and are_parts and _are_accumulated(shares, rows):
+            for share in shares:
+                self._check_leads(share.leads, may_be_parts=False)
+            return Decision(weight, scale, evens=not is_sparse)
+        are_the_loops = len(counted) > 1 and not any(it.call for it in leads)
+        may_be_parts = len(set(map(_objective, leads))) == 1 and (step.batches > 1 or rows_add_up or are_the_loops)
+        is_proven = self._check_leads(leads, may_be_parts)
+        return Decision(weight, scale, is_in_doubt=may_be_parts and not is_proven)
+
+    def _as_stated(self, shares: Sequence[Share], step: Step) -> Decision:
+        stated = [it.stated for it in shares if it.stated is not None]
+        if step.batches > 1 and not len(stated) == len(shares) == step.batches:
+            self.refuse("the accumulated batches do not each have one count and one backward pass")
+        return Decision(sum(stated), step.shortfall, evens=step.batches > 1)
+
+    def _refuse_unreadable(self, share: Share) -> None:
+        for term in (it for it in share.terms if not it.factors):
+            has_tokens = term.call is not None and term.call.has_tokens
+            may_have_tokens = term.call is None and self.takes_tokens and not share.leads
+            if term.kind == Kind.HIDDEN and (has_tokens or may_have_tokens):
+                self.refuse("its loss is fused, or does not show which labels it leaves out")
+            if has_tokens and not any(it.factors for it in share.terms):
+                self.refuse("its rows have many labels, and its loss is neither a mean nor a sum over a count")
+
+    def _check_that_counts_follow_rows(self, shares: Sequence[Share], rows: Sequence[int]) -> None:
+        are_batches = len(shares) == len(rows)
+        groups = zip(([it] for it in shares), rows, strict=True) if are_batches else [(list(shares), sum(rows))]
+        for group, size in groups:
+            if counts := {float(term.count) for it in group for term in it.terms if term.factors}:
+                before = self._counts_by_rows.setdefault((size, len(group)), counts)
+                if not before & counts:
+                    self.refuse("its loss is the mean of more or fewer values than another's with as many rows")
+                if before - counts and counts - before:
+                    self._tell_that_no_weight_is_exact()
+
+    def _check_sides(self, share: Share, rows: float) -> None:
+        """A term without a count, such as a router's, is taken to go with the rows."""
+        counts = [float(it.count) if it.factors else rows for it in share.sides]
+        if share.leads and any(counts):
+            weight = float(share.weight)
+            if not weight or self._have_changed("side", [it / weight for it in counts]):
+                self._tell_that_no_weight_is_exact()
+
+    def _check_leads(self, leads: Sequence[Term], may_be_parts: bool) -> bool:
+        """Several means share a weight if all labels count alike, or if their counts keep their proportions. False
+        until either has been seen."""
+        counts = [float(it.count) for it in leads]
+        if len(leads) == 1 or not any(counts):
+            return True
+        pairs = [(_coefficient(it), count) for it, count in zip(leads, counts, strict=True)]
+        if are_equal((one / count if count else math.inf for one, count in pairs if one), _precision(leads)):
+            return True
+        was_seen = ("leads", len(leads)) in self._proportions
+        if self._have_changed("leads", [it / sum(counts) for it in counts]):
+            if may_be_parts:
+                self.refuse(
+                    "its loss adds means of different counts (if they are parts of one mean, multiply each by its "
+                    "share of the labels, and nothing more is needed)"
+                )
+            self._tell_that_no_weight_is_exact()
+        return was_seen
+
+    def _have_changed(self, name: str, proportions: list[float]) -> bool:
+        before = self._proportions.setdefault((name, len(proportions)), sorted(proportions))
+        return not all(map(are_equal, zip(before, sorted(proportions), strict=True)))
+
+    def _tell_that_no_weight_is_exact(self) -> None:
+        if not self._is_inexact:
+            self._is_inexact = True
+            warnings.warn(
+                "the loss adds means over different numbers of labels, and a batch has only one weight: as under any "
+                "accumulation, the gradient differs from one large batch's, the more so the smaller the batches are",
+                stacklevel=10,
+            )
+
+
+def _are_accumulated(shares: Sequence[Share], rows: Sequence[float]) -> bool:
+    """Whether the passes are batches of one objective, which the loop has weighed alike, by rows or by labels."""
+    if len({it.objective for it in shares}) > 1:
+        return False
+    ways = [1.0] * len(shares), rows, [float(it.weight) for it in shares]
+    return any(
+        are_equal((it.coefficient / size for it, size in zip(shares, sizes, strict=True) if size), _ROUGH)
+        for sizes in ways
+    )
+
+
+def _share_a_divisor(terms: Sequence[Term]) -> bool:
+    """Whether they are sums over one count, which is not just the rows of each."""
+    are_sums = all(it.kind in (Kind.DIVIDED_SUM, Kind.HIDDEN) for it in terms)
+    count_rows = all(it.call and not it.call.has_items and it.call.rows == float(it.count) for it in terms)
+    return are_sums and not count_rows and are_equal(float(it.count) for it in terms)
+
+
+def _objective(term: Term) -> object:
+    if (call := term.call) is None:
+        return term.kind, term.classes
+    # An answer's classes are the places in its batch's longest row.
+    return term.kind, call.module, call.has_tokens, term.classes if call.uses_of_a_label == 1 else None
+
+
+def _coefficient(term: Term) -> float:
+    return 0.0 if term.coefficient is None else float(term.coefficient)
+
+
+def _precision(terms: Sequence[Term]) -> float:
+    return _ROUGH if any(getattr(it.coefficient, "itemsize", 4) < 4 for it in terms) else EXACT
+
+
+def are_equal(values: Iterable[float], tolerance: float = EXACT) -> bool:
+    every = list(values)
+    return all(math.isclose(it, every[0], rel_tol=tolerance) for it in every)
