@@ -55,6 +55,7 @@ class Turn:
     epoch: int
     state: str
     rate: float
+    clip_norm: float | None
     def take_planes(self) -> tuple[Plane, Plane]: ...
 
 class Node:

@@ -22,15 +22,20 @@ _exemptions: "weakref.WeakSet[Exemption]" = weakref.WeakSet()
 class Exemption:
     """Until this is closed, `torch.nn.utils` clips none of `parameters`. It clips all other tensors as ever."""
 
-    def __init__(self, parameters: Iterable[torch.Tensor], clip_norm: float | None) -> None:
+    def __init__(self, parameters: Iterable[torch.Tensor]) -> None:
         self._parameters = {id(parameter): parameter for parameter in parameters}
-        self._clip_norm = clip_norm
+        self._clip_norm: float | None = None
         self._has_warned = False
         _intercept()
         _exemptions.add(self)
 
     def close(self) -> None:
         _exemptions.discard(self)
+
+    def follow(self, clip_norm: float | None) -> None:
+        """Notes the run's limit, which an amendment may have changed."""
+        if clip_norm != self._clip_norm:
+            self._clip_norm, self._has_warned = clip_norm, False
 
     def covers(self, tensor: torch.Tensor) -> bool:
         return id(tensor) in self._parameters

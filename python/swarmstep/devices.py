@@ -65,6 +65,13 @@ class Device:
         """Work in this context waits for a `mark`, and then runs beside the loop's."""
         return nullcontext()
 
+    def follow(self, mark: object) -> None:
+        """This thread's later work on the device comes after a `mark`, which may be another thread's."""
+
+    def this_threads_stream(self) -> Callable[[], AbstractContextManager[object]]:
+        """Makes contexts in which any thread's work is in order with this one's."""
+        return nullcontext
+
     def survey(self, parts: Sequence[Part], is_hashed: bool) -> tuple[Tensor, int | None]:
         """The largest magnitude, which is not finite if any value is not. To have a hash too means to wait."""
         tensors = [values for _, values in parts]
@@ -146,6 +153,12 @@ class Card(Device):
         self._side.wait_event(after)
         context: AbstractContextManager[object] = self._runtime.stream(self._side)
         return context
+
+    def follow(self, mark: object) -> None:
+        self._runtime.current_stream(self.place).wait_event(mark)
+
+    def this_threads_stream(self) -> Callable[[], AbstractContextManager[object]]:
+        return functools.partial(self._runtime.stream, self._runtime.current_stream(self.place))
 
     def download(self, parts: Iterable[Part], write: Callable[[int, Values], None]) -> None:
         flying: deque[tuple[int, Reading, Tensor]] = deque()

@@ -38,6 +38,7 @@ class _Turn(NamedTuple):
     epoch: int
     state: str
     rate: float
+    clip_norm: float | None
 
     def take_planes(self) -> tuple[None, None]:
         return None, None

@@ -30,13 +30,21 @@ class _Sample:
         self._groups = [
             (views, _bits(views), torch.zeros(1, dtype=torch.bool, device=place)) for (place, _), views in alike.items()
         ]
+        self._mark()
 
     def look(self) -> None:
         """Waits for no device."""
         self._groups = [(views, bits, flag | (_bits(views) != bits).any()) for views, bits, flag in self._groups]
+        self._mark()
+
+    def _mark(self) -> None:
+        """The flags may be read on another thread, and so on another stream."""
+        self._marks = {it: it.mark() for it in {devices.at(flag.device) for _, _, flag in self._groups}}
 
     def has_differed(self) -> bool:
         """At any look so far. This waits for the devices."""
+        for device, mark in self._marks.items():
+            device.follow(mark)
         return any(devices.at(flag.device).read(flag).wait() for _, _, flag in self._groups)
 
 

@@ -11,8 +11,21 @@ from . import devices
 
 # Set on the gradient tensors that may be zeroed: the version at which autograd left one, or `None` once it is cleared.
 _WRITTEN_AT = "_swarmstep_written_at"
-# Set on zeros that stand in for a tensor of the loop's: that tensor, and its version then.
+# Set on zeros that stand in for a tensor of the loop's.
 _SET_ASIDE = "_swarmstep_set_aside"
+
+
+class _SetAside:
+    """A tensor of the loop's, for which zeros stand in until the loop writes to it."""
+
+    def __init__(self, tensor: torch.Tensor, stand_in: torch.Tensor) -> None:
+        self.tensor, self.version, self._stand_in = tensor.detach(), tensor._version, stand_in.detach()
+        # `model.zero_grad(set_to_none=False)` calls this method of each `.grad`.
+        vars(stand_in).update({_SET_ASIDE: self, "zero_": self.zero_})
+
+    def zero_(self) -> torch.Tensor:
+        self.version = self.tensor.zero_()._version
+        return self._stand_in.zero_()
 
 
 class Gradients:
@@ -49,12 +62,18 @@ class Gradients:
     def collect(self) -> bool:
         """Puts back the tensors that the loop has refilled, and says whether there is a gradient to hand in."""
         for parameter in self._parameters:
-            tensor, version = getattr(parameter.grad, _SET_ASIDE, (None, 0))
-            if tensor is not None and tensor._version != version:
-                parameter.grad = tensor
+            aside = getattr(parameter.grad, _SET_ASIDE, None)
+            if aside is not None and aside.tensor._version != aside.version:
+                parameter.grad = aside.tensor
         gradients = [parameter.grad for parameter in self._parameters if parameter.grad is not None]
         # A replayed graph leaves no trace but the values. Only such a loop waits for the device here.
         return not all(map(_is_cleared, gradients)) or any(map(_has_values, gradients))
+
+    def zero_the_loops(self) -> None:
+        """Zeroes the tensors that the loop has assigned, since it has asked for that."""
+        for tensor in (it.grad for it in self._parameters if it.grad is not None):
+            if hasattr(tensor, _SET_ASIDE) or not (tensor.requires_grad or _may_be_zeroed(tensor)):
+                tensor.zero_()
 
     def clear(self) -> None:
         """Makes every gradient zero."""
@@ -65,7 +84,7 @@ class Gradients:
             # An unused part of a flat buffer must stay, for autograd to write to later.
             if not _may_be_zeroed(tensor) and (tensor.requires_grad or tensor._base is None or _has_values(tensor)):
                 parameter.grad = torch.zeros_like(tensor)
-                setattr(parameter.grad, _SET_ASIDE, (tensor.detach(), tensor._version))
+                _SetAside(tensor, parameter.grad)
             setattr(parameter.grad, _WRITTEN_AT, None)
 
 
@@ -76,7 +95,8 @@ def _may_be_zeroed(tensor: torch.Tensor) -> bool:
 def _mark_written(parameter: torch.Tensor) -> None:
     if parameter.grad is not None:
         setattr(parameter.grad, _WRITTEN_AT, parameter.grad._version)
-        vars(parameter.grad).pop(_SET_ASIDE, None)
+        if vars(parameter.grad).pop(_SET_ASIDE, None):
+            del vars(parameter.grad)["zero_"]
 
 
 def _is_cleared(tensor: torch.Tensor) -> bool:

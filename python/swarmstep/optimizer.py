@@ -8,6 +8,7 @@ import sys
 import warnings
 import weakref
 from collections.abc import Callable, Sequence, Sized
+from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
 import torch
@@ -62,7 +63,7 @@ def _leaving_nothing_behind(method: _Method) -> _Method:
             if call := _scalers_call():
                 # Or it would take the next batch's gradients to be unscaled already.
                 call["optimizer_state"]["stage"] = type(call["optimizer_state"]["stage"]).READY
-            self.zero_grad(set_to_none=False)
+            self._clear_gradients()
             if self._sampler is not None:
                 self._sampler.spoil()
             raise
@@ -135,7 +136,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         trained = [parameter for group in self.param_groups for parameter in group["params"]]
         self._gradients = Gradients(trained)
         self._tokens = Tokens(self._model, trained, self._gradients.were_discarded, self._WEIGHT_ADVICE)
-        self._exemption = clipping.Exemption(self._model.parameters(), run.clip_norm)
+        self._exemption = clipping.Exemption(self._model.parameters())
         self._sums = Sums(self._node, self._local.edits)
         self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, self._exemption, self._sums)
 
@@ -152,11 +153,16 @@ class Optimizer(Member, torch.optim.Optimizer):
         # A sum may outlast its state, and the load would hide that its batches were computed on edited parameters.
         if self._loaded_state is not None:
             self._sums.finds_edits(insists=True)
+        # The load may run on another thread, and must take its turn with the loop's work on a card.
+        self._loops_streams = [device.this_threads_stream() for device in self._local.edits.devices]
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
-        with self._sums.lock:
-            self._local.load(parameters, fixed)
-        self.zero_grad(set_to_none=False)
+        with ExitStack() as stack:
+            for enter in self._loops_streams:
+                stack.enter_context(enter())
+            with self._sums.lock:
+                self._local.load(parameters, fixed)
+            self._clear_gradients()
 
     def _take_turn(self, reload: bool = False) -> None:
         try:
@@ -166,6 +172,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             # The cache may be this thread's own, and `_load` may run on another.
             torch.clear_autocast_cache()
             self._local.restore_buffers()
+        self._exemption.follow(self._last_turn.clip_norm)
         self._show_groups()
 
     def sampler(
@@ -182,8 +189,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         """
         self = self._unwrapped()
         check = self._use_rows(data)
-        clear = functools.partial(self.zero_grad, set_to_none=False)
-        sampler = Sampler(self._draw_unless_ended, clear, check, data, batch_size, batches, ahead)
+        sampler = Sampler(self._draw_unless_ended, self._clear_gradients, check, data, batch_size, batches, ahead)
+        self._tokens.on_pass = weakref.WeakMethod(sampler.note_backward)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
             replaced.is_replaced = True
@@ -197,7 +204,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         """Takes a step after the run's end. A loader may still have batches that it drew before."""
         if self._sampler is None or not self._sampler.forget(batches):
             raise RunEndedError
-        self.zero_grad(set_to_none=False)
+        self._clear_gradients()
         self._local.restore_buffers()
 
     def _use_rows(self, data: Sized) -> checks.RowCheck:
@@ -288,19 +295,24 @@ class Optimizer(Member, torch.optim.Optimizer):
                 self._hand_in(parts, scale, used, mean_loss, batch_weight, buffers.growth, overflowed, card is None)
         finally:
             del parts
-            self.zero_grad(set_to_none=False)
+            self._clear_gradients()
         self._take_turn(reload=edited)
         return loss
 
     @_leaving_nothing_behind
     def skip(self, batches: int = 1) -> None:
-        """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted."""
+        """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted.
+
+        In the middle of an accumulation it leaves out the latest, and the earlier ones wait for their step.
+        """
         if self.ended:
             return self._pass_over(batches)
         self._local.check()
         if self._sampler is not None:
+            if self._sampler.strike_latest(batches):
+                return None
             self._sampler.take(batches)
-        self.zero_grad(set_to_none=False)
+        self._clear_gradients()
         self._hand_in([], 1.0, [])
         self._take_turn(reload=self._sums.finds_edits())
 
@@ -370,6 +382,14 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         self = self._unwrapped()
+        if set_to_none:
+            super().zero_grad()
+        else:
+            self._gradients.zero_the_loops()
+        self._clear_gradients()
+
+    def _clear_gradients(self) -> None:
+        """Unlike `zero_grad`, this leaves the values in a tensor that the loop has assigned."""
         states = [state for it in self._scalers if (scaler := it()) for state in scaler._per_optimizer_states.values()]
         self._cleared_records = [state["found_inf_per_device"] for state in states]
         # A loop may go on for long inside its handler, so each interrupt counts once.
@@ -380,10 +400,7 @@ class Optimizer(Member, torch.optim.Optimizer):
                 self._sampler.spoil()
             vars(interrupt)["_heeded"] = True
         self._tokens.clear()
-        if set_to_none:
-            super().zero_grad()
-        else:
-            self._gradients.clear()
+        self._gradients.clear()
         self._local.clear_frozen_gradients()
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:

@@ -1,6 +1,7 @@
 """A DataLoader's batches of rows, and the account of which of them each step has used."""
 
 import inspect
+import operator
 import warnings
 import weakref
 from collections import deque
@@ -37,7 +38,7 @@ class Sampler:
         batches: int | None,
         ahead: int,
     ) -> None:
-        self._sizes = [batch_size] if isinstance(batch_size, int) else list(batch_size)
+        self._sizes = [operator.index(it) for it in np.atleast_1d(batch_size)]
         if min(self._sizes, default=0) < 1:
             raise ValueError("a batch has at least one row")
         self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
@@ -58,10 +59,24 @@ class Sampler:
         self._iterator: Callable[[], object] = lambda: None
         self._count = self._count_at_step = 0
         self._is_miscounted = self._is_spoiled = False
+        # How many of the oldest batches have lost their gradients. The loop may count them in its next step, or not.
+        self._stale = 0
+        # How many batches had left the loader at the last backward pass.
+        self._count_at_backward: int | None = None
+
+    def _with_loader(self) -> int:
+        return int(self._loader.get("_send_idx", 0) - self._loader.get("_rcvd_idx", 0))
+
+    def _with_loop(self) -> int:
+        return len(self._drawn) - self._with_loader() - self._ahead
+
+    def note_backward(self) -> None:
+        self._count_at_backward = self._count - self._with_loader()
 
     def spoil(self) -> None:
         """The gradients are gone. If no step has taken their batches, the next would count them without."""
         self._is_spoiled |= bool(self._drawn)
+        self._stale = self._with_loop()
 
     def abandon(self) -> None:
         """Ends the pass. If no step has taken some of its batches, the gradients may be of rows that none will name."""
@@ -131,6 +146,25 @@ class Sampler:
             raise TypeError("this sampler has no end: make it with batches=N to give it a length")
         return self._batches
 
+    def state_dict(self) -> dict[str, Any]:
+        """A resumed loop gets new rows anyway. Without this, a `StatefulDataLoader` would draw batches to skip them."""
+        return {}
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        pass
+
+    def strike_latest(self, count: int) -> bool:
+        """Drops the `count` batches that the loop got last. False, with none dropped, if it has no earlier ones."""
+        if count < 1 or (kept := self._with_loop() - count) <= max(self._stale, 0) or self._is_miscounted:
+            return False
+        # The gradients are the kept batches' only if the last backward pass came just before the loop got these.
+        is_at_end = self._ahead > 0 and self._count == self._batches
+        self._is_spoiled |= is_at_end or self._count_at_backward != self._count - self._with_loader() - count
+        self.note_backward()
+        for _ in range(count):
+            del self._drawn[kept]
+        return True
+
     def forget(self, count: int) -> bool:
         """Drops up to `count` of the batches that no step has taken. False if there are none."""
         return bool([self._drawn.popleft() for _ in range(min(count, len(self._drawn)))])
@@ -145,8 +179,10 @@ class Sampler:
                 f"step() was told of {count} batches, and the sampler has given out {len(self._drawn)} since the last: "
                 "use it as the DataLoader's batch_sampler, and call step() once for each batch"
             )
-        taken = [self._drawn.popleft() for _ in range(count)]
-        with_loader = self._loader.get("_send_idx", 0) - self._loader.get("_rcvd_idx", 0)
+        if 0 < (surplus := self._with_loop() - count) <= self._stale:
+            self.forget(surplus)
+        self._stale = 0
+        taken, with_loader = [self._drawn.popleft() for _ in range(count)], self._with_loader()
         ahead = len(self._drawn) - with_loader
         # At the end of a sampler that has a length, a prefetcher has nothing left to fetch.
         is_at_end = self._count == self._batches and with_loader == 0

@@ -11,12 +11,17 @@ import threading
 import time
 import weakref
 from collections.abc import Callable
+from contextlib import suppress
 from types import FrameType
 
 from . import _core
 
 _ENDINGS = [signal.SIGTERM] if sys.platform == "win32" else [signal.SIGTERM, signal.SIGHUP]
 _POLL_S = 0.1
+_LEAVING_S = 8.0
+"""The most that a peer takes to leave after one of the signals."""
+_THREADS_GRACE_S = 5.0
+"""Once the peers have left, the program's other threads have so long to end."""
 
 _peers: "list[weakref.ref[_core.Node]]" = []
 _terminated: "list[weakref.ref[_core.Node]]" = []
@@ -24,6 +29,7 @@ _terminated: "list[weakref.ref[_core.Node]]" = []
 _watched: list[signal.Signals] = []
 """The signals that are caught outside Python, where only the main thread can set a handler."""
 _exit_code = 0
+_terminated_at = 0.0
 last_acts: list[Callable[[], None]] = []
 """What a handler must do itself, since nothing will run after its exception."""
 
@@ -79,19 +85,40 @@ def exit_if_terminated() -> None:
 
 
 def _exit(number: int, _frame: FrameType | None) -> None:
-    global _exit_code
-    # A second SIGTERM ends the process at once. A second SIGHUP must not: the shell and the kernel each send one.
-    if number == signal.SIGTERM:
-        signal.signal(number, signal.SIG_DFL)
-    if is_terminated():
+    global _exit_code, _terminated_at
+    # One stop may bring two signals: from systemd and from a launcher, or from the shell and from the kernel.
+    if (is_repeated := is_terminated()) and (
+        number != signal.SIGTERM or time.monotonic() < _terminated_at + _LEAVING_S
+    ):
         return
-    _exit_code, _terminated[:] = 128 + number, _peers
-    if not is_terminated():
+    _exit_code, _terminated[:], _terminated_at = 128 + number, _peers, time.monotonic()
+    if is_repeated or not is_terminated():
         signal.signal(number, signal.SIG_DFL)
         signal.raise_signal(number)
     for act in last_acts:
         act()
+    # It raises if the interpreter is waiting for threads already. The exception below ends that wait.
+    with suppress(RuntimeError):
+        threading._register_atexit(_leave_before_other_threads)  # type: ignore[attr-defined]
     raise SystemExit(_exit_code)
+
+
+def _leave_before_other_threads() -> None:
+    """The interpreter's exit closes the peers only once all threads have ended, which the signal would not await."""
+    if _has_other_threads():
+        for node in _open(_terminated):
+            node.close(True)
+        _thread.start_new_thread(_end_other_threads, ())
+
+
+def _has_other_threads() -> bool:
+    return any(not it.daemon and it is not threading.main_thread() for it in threading.enumerate())
+
+
+def _end_other_threads() -> None:
+    time.sleep(_THREADS_GRACE_S)
+    if _has_other_threads():
+        os._exit(_exit_code)
 
 
 def _interrupt(_number: int, _frame: FrameType | None) -> None:

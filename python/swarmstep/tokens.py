@@ -42,6 +42,11 @@ class Tokens:
         self.weigher = Weigher(any(isinstance(it, nn.Embedding) for it in model.modules()), advice)
         self.stated: Count | None = None
         """What the loop has said that its next loss is the mean of."""
+        self.on_pass: Callable[[], Callable[[], None] | None] = lambda: None
+        """A weak reference to what is told of each backward pass."""
+        self.cleared_passes = 0
+        """How many passes' gradients have been cleared so far."""
+        self._passes: list[Pass] = []
         self.clear()
         self._hooks = calls.watch(model) + [
             it.register_hook(functools.partial(self._arrive, at))  # type: ignore[no-untyped-call]
@@ -61,7 +66,8 @@ class Tokens:
 
     def clear(self) -> None:
         """The gradients have been cleared."""
-        self._passes: list[Pass] = []
+        self.cleared_passes += len(self._passes)
+        self._passes = []
         # Those of `torch.autograd.grad`. They are only a look at the gradient, unless the loop has no others.
         self._looks: list[Pass] = []
         self._corrections = Corrections(self._parameters)
@@ -101,6 +107,8 @@ class Tokens:
     def _begin(self, one: Pass) -> None:
         if self._passes and self._were_discarded():
             self.clear()
+        if tell := self.on_pass():
+            tell()
         if one.is_look:
             self._looks.append(one)
         else:

@@ -91,3 +91,19 @@ def test_trainers_wait_through_a_pause_and_all_finish_with_the_saved_checkpoint(
         torch.testing.assert_close(
             dict(model.state_dict()), load_file(office.folder / "last.safetensors"), rtol=0, atol=0
         )
+
+
+def test_a_loop_that_clips_is_warned_once_the_run_has_ceased_to(office):
+    office.init(model := nn.Linear(1, 1), clip_norm=1.0)
+    optimizer = office.first(model)
+
+    def train_until_warned(warned):
+        model(torch.rand(16, 1)).mean().backward()
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step(samples=16)
+        return any("clip" in str(it.message) for it in warned)
+
+    with pytest.warns(UserWarning, match="the run does not clip") as warned, ThreadPoolExecutor() as pool:
+        assert not train_until_warned(warned)
+        amending = pool.submit(amend, office, optimizer, "--no-clipping")
+        wait_until(lambda: train_until_warned(warned) and amending.done())

@@ -2,8 +2,9 @@
 
 import copy
 import functools
+import threading
 import warnings
-from contextlib import nullcontext
+from contextlib import contextmanager, nullcontext
 from itertools import islice, takewhile
 from unittest.mock import Mock
 
@@ -324,3 +325,29 @@ def test_a_sum_whose_download_fails_is_not_offered(office, card, monkeypatch, pi
     loop.go_to(3)
     loop.assert_is_sgd()
     assert loop.wait_for_drops() > 0
+
+
+def test_a_state_is_loaded_on_the_loops_own_stream(office, card, monkeypatch):
+    runtime, current, used = card._runtime, threading.local(), []
+    loop, upload, enter = Loop(office, card), card.upload, runtime.stream
+
+    @contextmanager
+    def noting(stream):
+        current.stream = stream
+        with enter(stream):
+            yield
+        del current.stream
+
+    monkeypatch.setattr(runtime, "stream", noting)
+    monkeypatch.setattr(card, "upload", lambda *given: (used.append(vars(current).get("stream")), upload(*given)))
+    loop.go_to(1)
+    assert used and all(it == runtime.current_stream(card.place) for it in used)
+
+
+def test_the_flag_of_an_edit_is_read_only_after_the_look_that_sets_it(card, monkeypatch):
+    sample, followed = edits._Sample([torch.zeros(4, device=card.place)]), []
+    with monkeypatch.context() as patch:
+        patch.setattr(card, "mark", lambda: "after the look")
+        sample.look()
+    monkeypatch.setattr(type(card._runtime.current_stream()), "wait_event", lambda _, mark: followed.append(mark))
+    assert not sample.has_differed() and followed == ["after the look"]

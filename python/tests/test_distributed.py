@@ -29,6 +29,19 @@ def with_a_plain_loop(job):
     return optimizer
 
 
+def with_a_skip_in_mid_step(job):
+    accelerator = test_frameworks.Accelerator(cpu=True, gradient_accumulation_steps=2, peer=job.peer)
+    model, optimizer, loader = accelerator.prepare(job.model, torch.optim.AdamW(job.model.parameters()), job.loader())
+    for number, batch in enumerate(loader):
+        with accelerator.accumulate(model):
+            if dist.get_rank() == 1 and number in (6, 11):
+                accelerator.swarm.skip()
+            else:
+                accelerator.backward(model(**batch).loss)
+                optimizer.step()
+    return accelerator.swarm
+
+
 def until_the_end(job):
     optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
     for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)):
@@ -47,7 +60,9 @@ def start(office, monkeypatch, loop):
     return [office.spawn(sys.executable, __file__, loop, rank, office.folder, stdout=None) for rank in (0, 1)]
 
 
-@pytest.mark.parametrize("loop", ["with_a_plain_loop", "with_trainer", "with_accelerate", "with_lightning"])
+@pytest.mark.parametrize(
+    "loop", ["with_a_plain_loop", "with_trainer", "with_accelerate", "with_lightning", "with_a_skip_in_mid_step"]
+)
 def test_both_ranks_batches_count_by_their_tokens_and_both_get_the_runs_parameters(office, monkeypatch, loop):
     original = begin(office)
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)] == [0, 0]

@@ -227,3 +227,19 @@ def test_what_would_train_on_other_rows_than_it_names_is_refused(office):
         return accelerator.swarm
 
     assert not Job(office, 0).run(misuse)
+
+
+@pytest.mark.parametrize("by_model", [False, True])
+def test_a_batch_whose_gradient_the_loop_throws_away_does_not_count(office, by_model):
+    def discarding(job):
+        accelerator, optimizer = Accelerator(cpu=True, peer=job.peer), torch.optim.AdamW(job.model.parameters())
+        model, optimizer, loader = accelerator.prepare(job.model, optimizer, job.loader())
+        for number, batch in enumerate(loader):
+            accelerator.backward(model(**batch).loss)
+            if number % 3:
+                optimizer.step()
+            (model if by_model else optimizer).zero_grad()
+        return accelerator.swarm
+
+    original, job = begin(office), Job(office, 0)
+    assert_is_sgd(original, job.model, job.run(discarding), 1e-4)

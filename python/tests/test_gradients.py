@@ -60,6 +60,17 @@ def test_a_tensor_that_the_loop_assigns_is_not_overwritten_and_counts_only_when_
     assert (values(model), constant.tolist()) == ([-2, -1], [1, 1])
 
 
+@pytest.mark.parametrize("by_model", [False, True])
+def test_zero_grad_clears_such_a_tensor_if_it_is_told_to_keep_the_tensors(office, by_model):
+    model, optimizer = begin(office)
+    model["a"].grad = kept = torch.zeros(2)
+    for _ in range(3):
+        kept += 1
+        optimizer.step(samples=16)
+        (model if by_model else optimizer).zero_grad(set_to_none=False)
+    assert values(model) == [-3, 0]
+
+
 def test_a_gradient_is_not_handed_in_again_by_a_loop_that_never_clears_it(office):
     model, optimizer = begin(office)
     for name in "aba":

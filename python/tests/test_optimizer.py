@@ -120,6 +120,37 @@ def test_accumulated_batches_skipped_batches_and_closures_count_the_right_rows(o
     assert_is_sgd(original, model, optimizer)
 
 
+@pytest.mark.parametrize("has_gradient", [False, True])
+def test_a_batch_may_be_skipped_in_the_middle_of_an_accumulation(office, has_gradient):
+    """If its gradient is among the others' already, that step is dropped."""
+    original, model, optimizer, batches = begin(office)
+    steps = 0
+    while optimizer.epoch < 3:
+        (model(next(batches)) / 2).backward()
+        if (steps := steps + 1) % 2 or not has_gradient:
+            loss = model(next(batches))
+            if has_gradient:
+                loss.backward()
+            optimizer.skip()
+        (model(next(batches)) / 2).backward()
+        optimizer.step(batches=2)
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_handler_of_ctrl_c_need_only_clear_the_gradients(office):
+    original, model, optimizer, batches = begin(office)
+    interrupts = [KeyboardInterrupt]
+    while optimizer.epoch < 3:
+        try:
+            model(next(batches)).backward()
+            if interrupts:
+                raise interrupts.pop()
+            optimizer.step()
+        except KeyboardInterrupt:
+            optimizer.zero_grad()
+    assert_is_sgd(original, model, optimizer)
+
+
 def test_accumulating_without_saying_so_is_an_error(office):
     _, model, optimizer, batches = begin(office)
     with pytest.raises(swarmstep.DataSetError, match=r"step\(batches=N\)"):

@@ -109,6 +109,25 @@ def test_an_interpreter_that_exits_without_closing_leaves_cleanly_and_says_what_
     assert office.first().parameters.tolist() == [-3]
 
 
+@pytest.mark.parametrize("obstacle", ["a thread", "a second signal"])
+def test_sigterm_makes_the_peer_leave_and_ends_the_program_in_spite_of(office, obstacle):
+    office.init(1)
+    process = office.script(f"""
+        import threading
+        peer = swarmstep.Peer(**first)
+        while peer.epoch < 3:
+            peer.step([1], 16)
+        threading.Thread(target=threading.Event().wait, daemon={obstacle != "a thread"}).start()
+        try:
+            signal.raise_signal(signal.SIGTERM)
+        finally:
+            if {obstacle == "a second signal"}:
+                signal.raise_signal(signal.SIGTERM)
+    """)
+    assert process.wait(PATIENCE_S) == 143
+    assert office.first().parameters.tolist() == [-3]
+
+
 def test_sigterm_is_the_programs_own_if_it_has_a_handler_and_kills_as_ever_once_the_peer_has_left(office):
     office.init(1)
     process = office.script("""

@@ -28,6 +28,9 @@ pub struct Turn {
     /// That step's target.
     #[pyo3(get)]
     target: u64,
+    /// The norm to which that step clips its mean gradient.
+    #[pyo3(get)]
+    clip_norm: Option<f64>,
     /// Whether the run is over, so that this only brings its last state.
     #[pyo3(get)]
     is_last: bool,
@@ -42,7 +45,7 @@ impl Turn {
     }
 
     pub fn new(charter: &Arc<Charter>, tag: Epoch, seal: &Seal, state: &[Chunk]) -> Self {
-        let Charter { model, target, .. } = &*seal.next_charter(charter);
+        let Charter { model, target, clauses, .. } = &*seal.next_charter(charter);
         let fixed_chunks = model.fixed_values().div_ceil(model.chunk_len() as u64) as usize;
         Self {
             tag: tag.0,
@@ -50,6 +53,7 @@ impl Turn {
             state: seal.state_root().to_string(),
             rate: model.rate(seal.closed + tag.0.saturating_sub(seal.epoch.0)),
             target: target.0,
+            clip_norm: clauses.clip_norm,
             is_last: false,
             seal: seal.clone(),
             planes: (Plane::parameters(model, state), Plane(state[state.len() - fixed_chunks..].to_vec())),

@@ -45,6 +45,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
                 raise TypeError("give prepare() one model, its optimizer and the training loader, all in one call")
             batch_size = plain_batch_size(theirs := objects[loaders[0]])
             swarm = self._joiner.join(objects[models[0]], self.num_processes)
+            swarm.is_mid_step = lambda: self.num_processes > 1 and not self.sync_gradients
             ours[optimizers[0]] = swarm
             ours[loaders[0]] = Loader(
                 swarm, theirs, batch_size, self.gradient_accumulation_steps, self._rows, self.num_processes

@@ -24,8 +24,11 @@ class DrivenOptimizer(Optimizer):
     """It counts the batches that its loader gives out, and is told of each backward pass."""
 
     _WEIGHT_ADVICE = "call swarm.weigh(N) where you make each batch's loss, if that is the mean of N tokens or rows"
-    _given = _backwards = 0
-    _loss: torch.Tensor | None = None
+    _given = _cleared_passes = 0
+    _backwards: tuple[tuple[int, torch.Tensor], ...] = ()
+    """For each backward pass since the last step, how many batches had been given out, and its loss."""
+    is_mid_step: Callable[[], bool] = staticmethod(lambda: False)
+    """Whether other ranks are still accumulating, so that this one must not end the turn."""
     last_rate = 0.0
     """The first group's learning rate in the epoch that the last batch counted toward."""
 
@@ -38,15 +41,21 @@ class DrivenOptimizer(Optimizer):
     def note_backward(self, loss: torch.Tensor, divisor: int) -> None:
         """The gradient of `loss`, which is a batch's mean over `divisor`, has been added to the parameters'."""
         self._divisor = divisor
-        self._backwards += 1
-        self._loss = loss.detach().float().sum() + (0.0 if self._loss is None else self._loss)
+        self._backwards += ((self._given, loss.detach().float().sum()),)
 
     def step(self, closure: Callable[[], Any] | None = None) -> Any:  # type: ignore[override]
         with torch.enable_grad():
             result = None if closure is None else closure()
         self.last_rate = self.param_groups[0]["lr"]
         # A batch may have several backward passes. If one has none, the sampler raises.
-        batches, loss = min(self._backwards, self._given) or self._given, self._loss
+        batches, kept = min(len(self._backwards), self._given) or self._given, self._backwards
+        if 0 < (cleared := self._tokens.cleared_passes - self._cleared_passes) < len(kept):
+            # The loop has thrown gradients away. Their batches go too, but for one that has had another pass.
+            kept, lost = kept[cleared:], min(cleared, kept[cleared][0] - 1)
+            if self._sampler is not None and lost > 0:
+                self._sampler.forget(lost)
+                batches -= lost
+        loss = sum(it for _, it in kept) if kept else None
         self._forget_batches()
         if batches or loss is not None:
             super().step(loss=loss, batches=batches)
@@ -57,13 +66,17 @@ class DrivenOptimizer(Optimizer):
 
     def skip(self, batches: int | None = None) -> None:
         """Leaves out all batches since the last step."""
-        batches = self._given if batches is None else batches
+        batches = max(self._given, batches or 0)
+        self._clear_gradients()
         self._forget_batches()
-        super().skip(batches)
+        if self._sampler is not None and self.is_mid_step():
+            self._sampler.forget(batches)
+        else:
+            super().skip(batches)
 
     def skip_unless_complete(self) -> None:
         """If a batch has had no backward pass, the gradient is not the mean over them all."""
-        if self._backwards < self._given:
+        if len(self._backwards) < self._given:
             self.skip()
 
     def is_done(self, until_epoch: int | None) -> bool:
@@ -75,8 +88,13 @@ class DrivenOptimizer(Optimizer):
         self._hand_in([], 1.0, [])
         self._take_turn(reload=True)
 
+    def _note_batch(self) -> None:
+        if not self._given:
+            self._cleared_passes = self._tokens.cleared_passes
+        self._given += 1
+
     def _forget_batches(self) -> None:
-        self._given, self._backwards, self._loss = 0, 0, None
+        self._given, self._backwards = 0, ()
 
 
 class _DrivenRank(DrivenOptimizer, DistributedOptimizer):
@@ -135,7 +153,7 @@ class Loader(DataLoader[Any]):
     def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
         self._optimizer._forget_batches()
         for batch in islice(super().__iter__(), self.length):
-            self._optimizer._given += 1
+            self._optimizer._note_batch()
             yield batch if self.prepare is None else self.prepare(batch)
 
 
