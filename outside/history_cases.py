@@ -35,9 +35,22 @@ def recover(swarm: Swarm, folder: str = "run") -> bool:
     return swarm.command("recover", "--dir", folder, "--yes", must_succeed=False) is not None
 
 
+def recover_by_hand(swarm: Swarm) -> bool:
+    """Gives `--force` if `recover` asks for it only because the voters have no signer to spare."""
+    if recover(swarm):
+        return True
+    if "if no disk of those who are online has gone back" not in last_words(swarm):
+        return False
+    return swarm.command("recover", "--dir", "run", "--yes", "--force") is not None
+
+
+def last_words(swarm: Swarm) -> str:
+    return str([it for it in swarm.record.read() if it["kind"] == "command"][-1]["said"])
+
+
 def expect_words(swarm: Swarm, words: str) -> None:
     """The last command must have said this, or the case has not tested what it is for."""
-    said = [it for it in swarm.record.read() if it["kind"] == "command"][-1]["said"]
+    said = last_words(swarm)
     if words not in said:
         raise Stuck(f"a command did not say {words!r}, but: {said}")
 
@@ -184,8 +197,9 @@ def two_organiser_folders(swarm: Swarm) -> None:
     shutil.copytree(swarm.folder / "run", swarm.folder / "run-backup")
     four = swarm.chance.sample(swarm.peers, 4)
     swarm.cut(swarm.others(four))
-    with timer(swarm):
-        save_more(swarm, four)
+    swarm.until(lambda: recover_by_hand(swarm), "a warrant for four of eight")
+    expect_words(swarm, "Delivering the warrant")
+    save_more(swarm, four)
     swarm.cut(four)
     for folder, refusal in [("run", "an earlier recovery named only"), ("run-backup", "has been copied or restored")]:
         if recover(swarm, folder):
@@ -259,7 +273,7 @@ def nights_storm(swarm: Swarm) -> None:
         swarm.wake(paused)
         swarm.start(swarm.others(swarm.running))
     # The documents ask for `recover` after some of these faults, such as an emptied folder among three voters.
-    recover(swarm)
+    recover_by_hand(swarm)
     swarm.calm()
     swarm.export()
     for peer in swarm.peers:

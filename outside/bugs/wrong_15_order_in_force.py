@@ -17,9 +17,9 @@ with Run(4) as run:
     words, pipe = ["rollback", "--to", oldest, "--dir", "run"], subprocess.PIPE
     rollback = subprocess.Popen([*SWARMSTEP, *words], cwd=run.home, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
     next(line for line in rollback.stdout if "The new voters" in line)
-    run.kill(2, 3)  # The rest are no quorum, so no anchor can end the wait.
     print("yes", file=rollback.stdin, flush=True)
-    until((run.home / "run/orders").exists, 60, "the signature")
+    next(line for line in rollback.stderr if "Delivering the order" in line)
+    run.kill(2, 3)  # The rest are no quorum, so no anchor can end the wait.
     until(lambda: rollback.poll() is not None, 5)
     run.kill(0, 1)
     said = rollback.communicate(timeout=200)[1]

@@ -189,6 +189,23 @@ def test_a_peer_that_slept_through_a_rollback_calls_nothing_saved_that_was_undon
     assert (saved <= target, [epoch for epoch in listed if target < epoch <= undone]) == (True, [])
 
 
+def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(office):
+    office.init(1, checkpoint_every=2)
+    first = office.first()
+    others = [office.join(name, first.address) for name in ("ann", "ben")]
+    wait_until(lambda: first.status()["peers_online"] == 3)
+    train(first, lambda: first.saved)
+    earlier = first.saved
+    train(first, lambda: first.saved > earlier)
+    others[1].close()
+    target = first.status()["checkpoints"][0]["epoch"]
+    # With two peers left, no anchor after the order has three receipts.
+    command("rollback", "--to", target, "--dir", office.dir, "--peer", first.address, "--yes", "--force")
+    wait_until(lambda: first.status()["epochs_discarded"])
+    first.skip()
+    assert first.saved == target
+
+
 def test_weights_that_a_recovery_gave_up_are_not_called_saved_by_the_checkpoints_of_the_new_history(office):
     office.init(1, checkpoint_every=2)
     first = office.first()

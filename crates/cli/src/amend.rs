@@ -65,6 +65,7 @@ impl Command {
             _ => None,
         };
         let mut footing = footing.ok_or(Problem::NoQuorum)?;
+        options.refuse_overruled_peers(&visit)?;
         let signed = options.office()?.map(|office| office.amendments()).transpose()?.unwrap_or_default();
         if signed.includes(&footing.amendments) {
             footing.amendments = signed.clone();

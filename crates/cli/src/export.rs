@@ -105,6 +105,9 @@ fn remedy(error: &VisitError) -> &'static str {
             "start more peers whose invitations may vote, or take the newest verified state with --newest"
         }
         VisitError::NoneSavedYet { .. } => "wait, or take the newest verified state with --newest",
+        VisitError::NoneKnown => {
+            "name another peer with --peer HOST:PORT, or take the best state in reach with --newest"
+        }
         VisitError::NotKept { .. } => "choose another, or leave out --epoch for the newest",
         VisitError::NoLender { .. } => {
             "try again later, name a holder with --peer HOST:PORT, or try --epoch or --newest"

@@ -105,10 +105,7 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     }
     if charter.clauses.steward.is_some() {
         writeln!(out, "  steward   the first peer lets a few voters go on while others are off, so leave it running")?;
-        writeln!(
-            out,
-            "            in a small group. After it restarts, `swarmstep recover --yes` from a timer does that"
-        )?;
+        writeln!(out, "            in a small group. After it restarts, that may take `swarmstep recover --force`")?;
     }
     if charter.clauses.rendezvous {
         writeln!(out, "  finding   a peer that knows no live address asks BitTorrent's public DHT")?;

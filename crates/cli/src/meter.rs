@@ -34,6 +34,8 @@ impl Meter {
                 }
             }
             Tidings::Finished => self.bar.finish_and_clear(),
+            Tidings::Otherwise(states) if states.0.is_empty() => {}
+            Tidings::Otherwise(states) => self.bar.suspend(|| eprintln!("{states}")),
             Tidings::Conflict(name) => self.bar.suspend(|| {
                 eprintln!(
                     "Warning: {} peer has anchors that conflict with those used here. Both are genuine, so the \

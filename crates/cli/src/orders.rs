@@ -12,7 +12,8 @@ use swarmstep_node::trust::{Approval, Name, Place, Request, Subject};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_node::{JoinError, StartError, text_or_file};
 use swarmstep_protocol::{
-    AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, Repeat, SealName, VisitError, Voter, Wish,
+    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, NoWarrant, Quorum, Repeat, SealName,
+    VisitError, Voter, Wish,
 };
 
 use crate::meter::Meter;
@@ -31,6 +32,12 @@ const MAY_UNDO_WARRANT: &str = "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and wou
 
 const MAY_TRAIN_APART: &str = "  If the absent voters come back and meet none of these peers, they may train on without what is \
     saved from now on. That work is given up when they meet.";
+
+const MAY_FORK: &str =
+    "  If one of these voters has been put back from a snapshot of its disk, stop: the run could get a second history.";
+
+const OVERRULED: &str = "  THESE PEERS MAY HAVE BEEN OVERRULED: none of them has heard of the last order that this key signed. If that was \
+    ever delivered, they are not the run, and the amendment takes its steps from a history that is undone.";
 
 const MAY_SPLIT: &str = "  THE RUN MAY SPLIT IN TWO: the organiser's folder has been copied or restored, so it may have forgotten an order \
     or a recovery that the peers in reach have missed. Peers that have such a one would not follow this, and would warn. If the key \
@@ -88,7 +95,7 @@ pub struct Options {
     /// Do not ask first
     #[arg(long)]
     yes: bool,
-    /// Go ahead even if that gives up saved checkpoints or an earlier order, repeats a rollback, or the voters need no recovery
+    /// Go ahead even if that gives up saved checkpoints or an earlier order, has too few peers, repeats a rollback, or the voters need no recovery
     #[arg(long)]
     pub force: bool,
     /// The key is on another machine: print a request for `swarmstep sign`, and read its answer from standard input
@@ -99,7 +106,11 @@ pub struct Options {
 #[derive(Args)]
 pub struct Sign {
     /// What `amend`, `recover` or `rollback` printed with --offline, given as text or in a file
-    request: String,
+    #[arg(required_unless_present = "abandon")]
+    request: Option<String>,
+    /// Sign nothing, and note that the answer for the last order was never pasted, or that its command said that nothing was ordered
+    #[arg(long, conflicts_with_all = ["request", "force"])]
+    abandon: bool,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
     dir: PathBuf,
@@ -129,6 +140,8 @@ pub enum Problem {
     NeedsForce(Obstacle),
     #[error("{0}. Nothing was signed: if they are gone for good, or will find these peers online, give --force")]
     MayStrand(Obstacle),
+    #[error("{0}. Nothing was signed: if no disk of those who are online has gone back, give --force")]
+    MayFork(Obstacle),
     #[error(
         "{0}. Nothing was signed: if it cannot be helped, give the waiting command --force, and answer it with an empty line"
     )]
@@ -142,7 +155,22 @@ pub enum Problem {
     NoVoters,
     #[error("that could give up saved work, so nothing was signed: if it cannot be helped, give --force")]
     Loss,
-    #[error("nothing was signed")]
+    #[error(
+        "too few peers are in reach for a rollback that is sure to last, so nothing was signed: start more of them, or name \
+         them with --peer. If they are gone for good, give --force"
+    )]
+    TooFewPeers,
+    #[error(
+        "only {have} of the {needed} peers that should have the checkpoint have a sound copy, so nothing was ordered, and the \
+         run is as it was. See that more are online and have room, and that the run has had `swarmstep amend --upgrade`. Or \
+         give --force, which keeps a copy here"
+    )]
+    TooFewCopies { have: usize, needed: usize },
+    #[error("{}. Nothing was signed: if it cannot be helped, give --force", Obstacle::Risk(Risk::MissedOrder))]
+    Overruled,
+    #[error("this folder has signed no order")]
+    NoOrder,
+    #[error("nothing was signed, since the answer was not \"yes\"")]
     Declined,
     #[error("that is not the organiser's approval of this request, so nothing was ordered")]
     Forged,
@@ -178,17 +206,20 @@ impl Recover {
         }
         let office = options.office()?;
         let invited = office.as_ref().map(Office::names).transpose()?.unwrap_or_default();
-        let request = warrants::draft(&visit, &invited, options.force);
+        let forced = warrants::draft(&visit, &invited, true);
         let risk =
-            request.as_ref().ok().zip(office).map(|(request, office)| office.risk(request)).transpose()?.flatten();
-        let had_no_warrant = request.is_err();
-        match request.and_then(|request| warrants::allow(risk, options.force).map(|()| request)) {
+            forced.as_ref().ok().zip(office).map(|(request, office)| office.risk(request)).transpose()?.flatten();
+        let had_no_warrant = forced.is_err();
+        // The folder's doubts come before those for which `--force` gives nothing up.
+        let allowed = forced.and_then(|_| warrants::allow(risk, options.force));
+        match allowed.and_then(|()| warrants::draft(&visit, &invited, options.force)) {
             Err(obstacle @ (Obstacle::TwoLogs | Obstacle::Risk(Risk::MissedOrder))) if !options.force => {
                 return Err(Problem::NeedsForce(obstacle).into());
             }
             _ if quorum == Quorum::Working && !options.force => return Err(Problem::Working.into()),
             _ if quorum == Quorum::InReach && !options.force => return Err(Problem::InReach.into()),
             Err(obstacle @ Obstacle::ManyAway(_)) => return Err(Problem::MayStrand(obstacle).into()),
+            Err(obstacle @ Obstacle::NoneToSpare(_)) => return Err(Problem::MayFork(obstacle).into()),
             Err(obstacle) if !options.force => return Err(Problem::NeedsForce(obstacle).into()),
             Err(obstacle) => println!("It takes an order, since {obstacle}."),
             Ok(request) if options.warrant(&mut visit, &invited, &request, risk)? => return Ok(ExitCode::SUCCESS),
@@ -220,7 +251,12 @@ impl Rollback {
 
 impl Sign {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let request: Request = text_or_file(&self.request)?;
+        let Some(request) = &self.request else {
+            Office::open(&self.dir)?.withhold_last_order()?.then_some(()).ok_or(Problem::NoOrder)?;
+            println!("No peer is expected to have the last order now. Destroy its answer, which would still work.");
+            return Ok(ExitCode::SUCCESS);
+        };
+        let request: Request = text_or_file(request)?;
         let office = Office::open(&self.dir)?;
         office.check(&request)?;
         let (risk, knows_all_volunteers) = (office.risk(&request)?, office.knows_all_volunteers()?);
@@ -247,7 +283,8 @@ impl Sign {
             eprintln!("{MAY_NAME_REVOKED}");
         }
         if let Some(risk) = risk {
-            eprintln!("{}", warning(risk));
+            let is_overruled = risk == Risk::MissedOrder && request.voters().is_none();
+            eprintln!("{}", if is_overruled { OVERRULED } else { warning(risk) });
             self.force.then_some(()).ok_or(Problem::Loss)?;
         }
         if !self.yes {
@@ -306,6 +343,9 @@ impl Options {
         println!("A recovery of {:?}: the voters who are online hand over.", visit.charter().charter().name);
         println!("{}", risk.map_or("  Nothing that is saved is lost.", warning));
         if visit.warrant(false).is_err() {
+            println!("{MAY_FORK}");
+        }
+        if matches!(visit.warrant(false), Err(NoWarrant::ManyAway(_))) {
             println!("{MAY_TRAIN_APART}");
         }
         self.warn_of_revocations()?;
@@ -336,6 +376,15 @@ impl Options {
         Ok(())
     }
 
+    /// Refuses to take the word of peers that have missed the key's last order, unless that is forced.
+    pub fn refuse_overruled_peers(&self, visit: &Visit) -> Result<(), Failure> {
+        if self.office()?.map(|office| office.has_missed_order(&visit.basis())).transpose()? == Some(true) {
+            println!("{OVERRULED}");
+            self.force.then_some(()).ok_or(Problem::Overruled)?;
+        }
+        Ok(())
+    }
+
     fn warn_of_revocations(&self) -> Result<(), Failure> {
         if self.office()?.map(|office| office.knows_all_volunteers()).transpose()? == Some(false) {
             println!("{MAY_NAME_REVOKED}");
@@ -354,6 +403,23 @@ impl Options {
             visit.meanwhile(confirm)??;
         }
         Ok(None)
+    }
+
+    /// Sees to it that no lost disk takes a signed order's state with it. True if that took a copy on this machine.
+    fn secure_state(&self, visit: &mut Visit, draft: &Draft, order: &Anchor) -> Result<bool, Failure> {
+        eprintln!("Having the peers copy and keep that state. If this is interrupted, the run stays as it is.");
+        let (have, needed) = (visit.reserve(order)?, draft.copies);
+        if have >= needed {
+            return Ok(false);
+        }
+        self.force.then_some(()).ok_or(Problem::TooFewCopies { have, needed })?;
+        eprintln!("Only {have} of the peers have it on their disks, so this keeps a copy before it orders anything.");
+        println!(
+            "A copy of that state is in {}. If the peers lose theirs, put it into the folder `states` of one of them, and \
+             restart that. Delete it once the run has saved again.",
+            visit.keep_copy(draft)?.display()
+        );
+        Ok(true)
     }
 
     /// Takes a visit that has tried to draft an order through all the other steps, if that `is_needed` to the end.
@@ -382,17 +448,35 @@ impl Options {
         if (draft.stakes.is_loss() || repeat != Repeat::No || risk.is_some()) && !self.force {
             return Err(Problem::Loss.into());
         }
+        if (draft.stakes.are_many_away || draft.stakes.lacks_peers) && !self.force {
+            return Err(Problem::TooFewPeers.into());
+        }
         let pasted = self.ask(&mut visit, &request)?.map(|line| text_or_file::<Approval>(&line)).transpose()?;
-        if !visit.still_holds(&draft)? || !is_needed(&visit) {
+        let look_again = |visit: &mut Visit| -> Result<(), Failure> {
+            Ok((visit.still_holds(&draft)? && is_needed(visit)).then_some(()).ok_or(Problem::Stale)?)
+        };
+        look_again(&mut visit)?;
+        let approval = pasted.map_or_else(|| Office::open(&self.dir)?.approve_withheld(&request, risk), Ok)?;
+        let order = request.signed_order(&visit.charter().run(), &approval).ok_or(Problem::Forged)?;
+        let has_own_copy = self.secure_state(&mut visit, &draft, &order)?;
+        // Copying may have taken hours.
+        look_again(&mut visit)?;
+        if !has_own_copy && visit.copies()? < draft.copies {
             return Err(Problem::Stale.into());
         }
-        let approval = pasted.map_or_else(|| Office::open(&self.dir)?.approve(&request, risk), Ok)?;
-        let order = request.signed_order(&visit.charter().run(), &approval).ok_or(Problem::Forged)?;
+        self.office()?.map(|office| office.release(order.body.id.era)).transpose()?;
         let epoch = order.body.head.epoch;
         self.bring_amendments(&mut visit)?;
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = patience(&visit);
         match visit.deliver(order, patience)? {
+            Delivery::InEffect if request.voters().is_some_and(|voters| voters.list().len() == 1) => {
+                println!(
+                    "Taken by the only voter, which has made an anchor. UNTIL OTHER PEERS HAVE JOINED IT, THE ORDER IS LOST \
+                     IF THAT DISK IS."
+                );
+                Ok(ExitCode::SUCCESS)
+            }
             Delivery::InEffect if draft.is_head_unverified() => {
                 println!(
                     "In effect: the new voters have made an anchor, with epoch {epoch} if a holder of that was there."
@@ -474,7 +558,17 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, risk: Option<Risk>) 
     if let Some(risk) = risk {
         println!("{}", warning(risk));
     }
-    if !stakes.is_complete && !draft.is_at_work {
+    if order.is_rollback() && stakes.are_many_away {
+        println!(
+            "  THE ABSENT VOTERS COULD GO ON WITHOUT THIS ROLLBACK, if they come back and meet none of these peers. Until they \
+             do, they train on what it has undone."
+        );
+    }
+    if stakes.lacks_peers {
+        println!("  TOO FEW PEERS ARE IN REACH to keep that state and this order safe from a lost disk.");
+    }
+    // A rollback beside a quorum at work has said that it undoes all that they save.
+    if !(stakes.is_complete || order.is_rollback() && draft.is_at_work && stakes.has_quorum) {
         println!(
             "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: those who answered know of none after epoch \
              {floor}, but cannot rule it out. If the other voters are only switched off or cut off, wait for them."

@@ -26,15 +26,23 @@ pub enum Obstacle {
          Start some of them"
     )]
     ManyAway(String),
+    #[error(
+        "so few voters are online that, if one of them has been put back from a snapshot of its disk, the run could get a second \
+         history. These are away, or have lost their votes: {0}. Start some of them"
+    )]
+    NoneToSpare(String),
     #[error("the run has two histories, whose anchors or orders conflict. Name a peer of the one to keep with --peer")]
     TwoLogs,
     #[error("no peer in reach has the saved checkpoint, with all but the last few backed updates. Start one that has")]
     NoState,
     #[error("{}", match .0 {
         Risk::MissedAmendment => "the peers in reach have missed an amendment",
-        Risk::MissedOrder => "no peer in reach has the last order that this key signed. Start one, or name it with --peer",
+        Risk::MissedOrder =>
+            "no peer in reach has the last order that this key signed. Start one, or name it with --peer. If `swarmstep sign` \
+             signed it and it was never delivered, run `swarmstep sign --abandon`",
         Risk::EarlierWarrant =>
-            "an earlier recovery named only voters who are away now, and they may have saved more. Start one of them",
+            "an earlier recovery named only voters who are away now, but for one at most, and they may have saved more. Start \
+             some of them",
         Risk::FolderIsCopy =>
             "the organiser's folder has been copied or restored, so it may have forgotten an order or a recovery. If it was \
              only moved, run `swarmstep claim --dir DIR`",
@@ -44,9 +52,14 @@ pub enum Obstacle {
 
 /// The request for the warrant that a visit suggests.
 pub fn draft(visit: &Visit, invited: &Invited, force: bool) -> Result<Request, Obstacle> {
-    let warrant = visit.warrant(force).map_err(|reason| match reason {
+    request(visit, invited, visit.warrant(force))
+}
+
+fn request(visit: &Visit, invited: &Invited, warrant: Result<Warrant, NoWarrant>) -> Result<Request, Obstacle> {
+    let warrant = warrant.map_err(|reason| match reason {
         NoWarrant::TooFew(away) => Obstacle::TooFew(names(visit, invited, &away)),
         NoWarrant::ManyAway(away) => Obstacle::ManyAway(names(visit, invited, &away)),
+        NoWarrant::NoneToSpare(away) => Obstacle::NoneToSpare(names(visit, invited, &away)),
         NoWarrant::TwoLogs => Obstacle::TwoLogs,
         NoWarrant::NoState => Obstacle::NoState,
     })?;
@@ -62,7 +75,7 @@ pub fn allow(risk: Option<Risk>, force: bool) -> Result<(), Obstacle> {
 /// Drafts a warrant and signs it with the key in `dir`, without asking.
 pub fn sign(visit: &Visit, dir: &Path) -> Result<Warrant, Failure> {
     let office = Office::open(dir)?;
-    let request = draft(visit, &office.names()?, false)?;
+    let request = request(visit, &office.names()?, visit.warrant_after_revocation())?;
     allow(office.risk(&request)?, false)?;
     let warrant = request.signed_warrant(&office.charter().run(), &office.approve(&request, None)?);
     Ok(warrant.expect("the key has just signed it"))

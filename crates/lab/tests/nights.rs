@@ -156,7 +156,7 @@ fn share_of_friends_hours(seed: u64, exit: &str, server_reboots: bool, has_timer
         let at_s = (day + 5) * HOUR_S;
         events.extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'kill', class = 'server', for_s = 5 }}")));
     }
-    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, has_timer.then_some(Intervention::Warrant));
+    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, has_timer.then_some(Intervention::Recovery));
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
     let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
     let saves = saves_since(&played, 42 * HOUR_S);
@@ -183,7 +183,7 @@ fn five_friends_lose_only_the_morning_if_the_peer_that_stays_on_reboots_each_nig
 }
 
 #[test]
-fn five_friends_train_beside_a_peer_that_reboots_each_night_if_recover_runs_from_a_timer() {
+fn five_friends_train_beside_a_peer_that_reboots_each_night_if_the_organiser_forces_a_recovery() {
     assert!(share_of_friends_hours(3, "quit", true, true) >= 0.9);
 }
 
@@ -221,8 +221,9 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
             assert!(is_named, "seed {seed}: {peer} gives its wait as {wait:?}");
         }
         if !saves {
-            // It takes `--force` if those who are away could train by themselves.
-            let timer = if present < quorum - 1 { Intervention::Recovery } else { Intervention::Warrant };
+            // It takes `--force` if those who are away could train by themselves, or those who are there have none to spare.
+            let is_forced = present < quorum - 1 || present <= of - quorum + 1;
+            let timer = if is_forced { Intervention::Recovery } else { Intervention::Warrant };
             let played =
                 play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, Some(timer));
             assert!(saves_since(&played, MORNING_S) || present <= of - quorum || lacks_steward, "seed {seed}");

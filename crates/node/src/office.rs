@@ -8,6 +8,8 @@
 //! | `members-seen` | the members that answered when the last invitation was made, and whose they are, one to a line |
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
 //! | `orders` | the era of each forced recovery and rollback that has been signed, one to a line |
+//! | `withheld-orders` | the eras of those that were never put in force |
+//! | `spare-states/` | the states of forced orders that too few peers had |
 //! | `warrants` | the id, the handover and the signers of each warrant that has been signed, one to a line |
 //! | `amendments` | the last list of amendments that has been signed |
 //! | `original` | where it was written, by which a copy of the folder knows that its lists may be out of date |

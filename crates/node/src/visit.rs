@@ -1,6 +1,6 @@
 //! Calls on the swarm as a visitor with a key of its own, for a verified copy of a state or to give an order.
 //!
-//! It reads a peer's folder, but neither takes its lock nor writes to it, so it works beside a running peer.
+//! It reads a peer's folder, but neither takes its lock nor changes its files, so it works beside a running peer.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use swarmstep_protocol::{
     Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch,
     Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal, Repeat, Seal,
-    SealName, StateCopy, Tier, VisitError, Visitor, Warrant, Wish,
+    SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -32,6 +32,8 @@ const TICK: Duration = Duration::from_millis(100);
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// The public DHT needs longer.
 const RENDEZVOUS_PATIENCE: Duration = Duration::from_secs(40);
+/// Where an order's state is kept if too few peers have it.
+const SPARE_FOLDER: &str = "spare-states";
 /// A visitor sends nothing but requests and anchors.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
@@ -57,6 +59,8 @@ pub struct Visit {
 pub enum Tidings {
     /// So much of the state of this epoch has been verified. The epoch changes if all its lenders go.
     Progress { epoch: Epoch, bytes: u64, total_bytes: u64 },
+    /// What it was sent for is not to be had, but these are.
+    Otherwise(Unanchored),
     /// There will be no more progress.
     Finished,
     /// This volunteer's peer has sent something false, and is passed over.
@@ -100,9 +104,14 @@ pub enum FetchError {
     #[error(transparent)]
     Visit(#[from] VisitError),
     #[error(
-        "{0} holds no sound state that its anchors allow: a peer stores one when it holds a checkpoint, and when it leaves"
+        "{0} holds no sound state that its anchors allow: a peer stores one when it holds a checkpoint, and when it leaves. {1}"
     )]
-    NothingStored(PathBuf),
+    NothingStored(PathBuf, Unanchored),
+    #[error(
+        "handovers.log in {0} is damaged: it lacks an order that the peer had, which may have undone any state there. Use another \
+         peer's folder. {1}"
+    )]
+    LacksOrder(PathBuf, Unanchored),
     #[error("{0}. It may be sound: try again, or move it away to do without it")]
     Unreadable(FolderError),
 }
@@ -235,9 +244,19 @@ impl Visit {
         self.visitor.warrant(is_forced)
     }
 
+    /// See [`Visitor::warrant_after_revocation`].
+    pub fn warrant_after_revocation(&self) -> Result<Warrant, NoWarrant> {
+        self.visitor.warrant_after_revocation()
+    }
+
     /// See [`Visitor::basis`].
     pub fn basis(&self) -> Basis {
         self.visitor.basis()
+    }
+
+    /// See [`Visitor::amendments_in_reach`].
+    pub fn amendments_in_reach(&self) -> usize {
+        self.visitor.amendments_in_reach()
     }
 
     /// See [`Visitor::newest`].
@@ -279,6 +298,32 @@ impl Visit {
         self.visitor.tick(self.clock.now());
         self.visitor.look_again();
         self.until(|visitor| visitor.still_holds(draft))
+    }
+
+    /// Has the peers copy and keep a signed order's state, and says how many have it. See [`Visitor::reserve`].
+    pub fn reserve(&mut self, order: &Anchor) -> Result<usize, FetchError> {
+        self.visitor.reserve(order);
+        self.copies()
+    }
+
+    /// See [`Visitor::copies`].
+    pub fn copies(&mut self) -> Result<usize, FetchError> {
+        self.until(|visitor| visitor.copies())
+    }
+
+    /// Fetches the state of a draft into the visit's folder, as a file that any peer can start from. Gives its path.
+    pub fn keep_copy(&mut self, draft: &Draft) -> Result<PathBuf, FetchError> {
+        let charter = self.charter.charter().clone();
+        self.total_bytes = Some(charter.model.state_values() * size_of::<f32>() as u64);
+        self.visitor.fetch_again();
+        let StateCopy { seal, chunks, .. } = self.outcome()?;
+        self.finish_progress();
+        let state = Vec::from_iter(chunks.into_iter().flatten().map(|(_, chunk)| chunk.coded().decode()));
+        if seal.rank() != draft.state || state.len() != seal.state.0.len() {
+            return Err(VisitError::NoState.into());
+        }
+        let folder = self.folder.join(SPARE_FOLDER);
+        Ok(disk::write_spare_state(&folder, &charter.model, &seal, state).map_err(StartError::from)?)
     }
 
     /// Hands over a signed order, and waits so long at most for it to take effect.
@@ -339,7 +384,7 @@ impl Visit {
             (Err(_), Some(theirs)) => {
                 Err(StartError::from(JoinError::Version { ours: swarmstep_protocol::VERSION, theirs }).into())
             }
-            (outcome, _) => Ok(outcome?),
+            (outcome, _) => Ok(outcome.inspect_err(|_| (self.tell)(Tidings::Otherwise(self.visitor.unanchored())))?),
         }
     }
 
@@ -449,8 +494,9 @@ fn translate(event: NetEvent) -> Result<Option<Event>, StartError> {
 /// The best state in a peer's folder that its own anchors allow, or else the one that is `named`. The swarm may have gone
 /// on since, or another way.
 pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, FetchError> {
-    let nothing = || FetchError::NothingStored(folder.into());
-    let signed = disk::read_signed_charter(folder).map_err(StartError::from)?.ok_or_else(nothing)?;
+    let nothing = |others| FetchError::NothingStored(folder.into(), others);
+    let signed =
+        disk::read_signed_charter(folder).map_err(StartError::from)?.ok_or_else(|| nothing(Unanchored::default()))?;
     let charter = signed.charter().clone();
     let (OwnDisk { anchors, saved, mut states }, mut errors) = own_disk(folder, &signed);
     // What cannot be read may be a better state, or the order that has undone this one.
@@ -459,7 +505,13 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         return Err(FetchError::Unreadable(error));
     }
     let mut log = AnchorLog::new(&charter, PeerKey(signed.run().organiser.0));
+    let last_era = anchors.last().map_or(0, |anchor| anchor.body.id.era);
     anchors.into_iter().for_each(|anchor| _ = log.accept(anchor, &Ed25519Verifier));
+    let others = states.iter().map(|seal| seal.rank()).filter(|it| Some(SealName::of(it.seal)) != named);
+    let others = Unanchored::near(None, others);
+    if log.id().era < last_era && !is_found {
+        return Err(FetchError::LacksOrder(folder.into(), others));
+    }
     // A past floor is old, but unlike a state that an anchor has left behind it is in the run's history.
     let anchor = log.newest();
     states.retain(|seal| match named {
@@ -468,7 +520,8 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     });
     states.sort_by_key(|seal| anchor.merit(seal));
     let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| Some(seal).zip(state)).transpose();
-    let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?.map_err(FetchError::Unreadable)?;
+    let (seal, state) =
+        states.into_iter().rev().find_map(read).ok_or_else(|| nothing(others))?.map_err(FetchError::Unreadable)?;
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);

@@ -25,7 +25,7 @@ mod wire;
 
 pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy,
-    VisitError, Visitor, Wish, warrant_for,
+    Unanchored, VisitError, Visitor, Wish, warrant_for,
 };
 pub use crate::finality::READ_PATIENCE;
 pub use crate::format::vote_file::VoteFile;

@@ -102,7 +102,7 @@ fn orders_of_two_folders_that_know_nothing_of_each_other_lose_nothing_until_a_th
     let later = save_beyond(&run, &trainer, steps + 2, &["ada", "dan"]);
     drop((ada, dan, trainer));
     let [_cleo, mut ben] = wake(&run, ["ben", "cleo"]);
-    run.succeed(&format!("rollback --to {} --dir office --yes", run.anchor("ben").floor.rank.epoch));
+    run.succeed(&format!("rollback --to {} --dir office --yes --force", run.anchor("ben").floor.rank.epoch));
     let (ours, theirs) = (run.anchor("ada"), run.anchor("ben"));
     let files = state_files(&run.path("ada")).unwrap();
 

@@ -13,6 +13,7 @@ use swarmstep_node::trust::{Organiser, Request, Subject};
 use swarmstep_node::visit::Visit;
 use swarmstep_protocol::{Anchor, AnchorBody, Delivery, Epoch, PastFloor, Wish};
 
+use crate::backups::shell;
 use crate::export::swarm;
 use crate::program::{PATIENCE, eventually};
 use crate::run::{Helper, Outcome, Run};
@@ -318,14 +319,15 @@ fn no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_ha
 #[test]
 fn an_order_whose_takers_have_gone_out_of_reach_is_not_said_to_be_out_of_force() {
     let (run, [first, ada, ben], trainer, _) = swarm("");
-    name_in_office(&run, &first);
-    let mut command = run.command(&format!("rollback --to {} --dir office", run.anchor("first").floor.rank.epoch));
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.any(|line| line.contains("The new voters")));
-    // The rest are no quorum, so no anchor can end the wait.
-    drop((ben, trainer));
-    writeln!(child.stdin.take().unwrap(), "yes").unwrap();
+    drop((first, ada, ben, trainer));
+    // These two cannot find each other, so no anchor can end the wait.
+    let [first, ada] = ["first", "ada"].map(|name| {
+        shell(&run, &format!("rm {name}/port"));
+        run.start(name, "")
+    });
+    let (epoch, peers) = (run.anchor("first").floor.rank.epoch, format!("--peer {} --peer {}", first.place, ada.place));
+    let mut command = run.command(&format!("rollback --to {epoch} --dir office --yes --force {peers}"));
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     eventually("the order to be taken", || (run.anchor("first").rollback > 0).then_some(()));
     drop((first, ada));
     let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
@@ -497,4 +499,66 @@ fn a_disk_that_missed_a_rollback_does_not_replace_an_export_with_what_was_undone
         assert_eq!(run.exported_steps(), good);
     }
     run.succeed("export model.safetensors --dir first --offline");
+}
+
+#[test]
+fn a_rollback_by_one_voter_takes_force_and_keeps_a_copy_from_which_an_emptied_peer_goes_on() {
+    let (run, helpers, trainer, steps) = swarm("");
+    drop((helpers, trainer));
+    let ada = run.start("ada", "");
+    name_in_office(&run, &ada);
+    let rollback = format!("rollback --to {} --dir office --yes", run.anchor("ada").floor.rank.epoch);
+    run.attempt(&rollback).assert_refused("COULD GO ON WITHOUT THIS ROLLBACK");
+    assert!(!run.path("office/orders").exists());
+    let said = run.succeed(&format!("{rollback} --force"));
+    assert!(said.contains("THE ORDER IS LOST IF THAT DISK IS") && !said.contains("In effect"), "{said}");
+    drop(ada);
+
+    state_files(&run.path("ada")).unwrap().into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    shell(&run, "cp office/spare-states/* ada/states");
+    let ada = run.start("ada", "");
+    run.succeed(&format!("export model.safetensors --invitation {}", run.invite("cleo", &ada)));
+    assert_eq!(run.exported_steps(), steps);
+}
+
+#[test]
+fn peers_that_have_missed_the_last_order_confirm_no_amendment_unless_it_was_never_delivered() {
+    let (run, [first, ..], ..) = &swarm("");
+    name_in_office(run, first);
+    let (_, request) = request(run, "ada", Wish::Best);
+    let office = || Office::open(&run.path("office")).unwrap();
+    let approval = office().approve_withheld(&request, None).unwrap();
+    run.succeed("amend --dir office");
+
+    let order = request.signed_order(&office().charter().run(), &approval).unwrap();
+    office().release(order.body.id.era).unwrap();
+    for changes in ["", "--lr 0.5 --yes"] {
+        run.attempt(&format!("amend --dir office {changes}")).assert_refused("MAY HAVE BEEN OVERRULED");
+    }
+    let mut signing = None;
+    answering(run, "amend --dir ada --lr 0.5 --offline", "swarmstep_request_", |request| {
+        signing = Some(run.attempt(&format!("sign {request} --dir office --yes")));
+        String::new()
+    });
+    signing.unwrap().assert_refused("MAY HAVE BEEN OVERRULED");
+    run.succeed("sign --abandon --dir office");
+    run.attempt("recover --dir office --yes").assert_refused("needs no recovery");
+}
+
+#[test]
+fn a_disk_whose_log_has_lost_a_rollback_exports_only_a_state_that_is_named() {
+    let (run, helpers, trainer, steps) = swarm("");
+    let target = run.anchor("first").floor.rank;
+    save_beyond(&run, &trainer, steps, &["first", "ada", "ben"]);
+    name_in_office(&run, &helpers[0]);
+    run.succeed(&format!("rollback --to {} --dir office --yes", target.epoch));
+    eventually("the order", || (run.anchor("ada").rollback > 0).then_some(()));
+    drop((helpers, trainer));
+    let mut log = fs::read(run.path("ada/handovers.log")).unwrap();
+    log.truncate(50);
+    fs::write(run.path("ada/handovers.log"), log).unwrap();
+    let (export, seal) = ("export model.safetensors --dir ada --offline", format!("--seal {:.16}", target.seal));
+    run.attempt(export).assert_refused(&seal);
+    run.succeed(&format!("{export} {seal}"));
+    assert_eq!(run.exported_steps(), steps);
 }

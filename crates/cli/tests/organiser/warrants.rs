@@ -1,34 +1,41 @@
-//! `recover` without `--force`: the voters who are there hand over, and nothing saved is given up.
+//! `recover` by a warrant: the voters who are there hand over, and nothing saved is given up.
 
 use std::fs;
 
+use nix::sys::signal::Signal;
 use swarmstep_node::disk::read_votes;
+use swarmstep_node::office::Office;
+use swarmstep_node::trust::{Request, Subject};
+use swarmstep_protocol::{AnchorLog, Basis, PeerKey};
 
 use crate::backups::shell;
 use crate::orders::{answering, name_in_office, save_beyond};
 use crate::program::eventually;
-use crate::run::{Helper, Run};
+use crate::run::{Helper, RECIPE, Run};
 use crate::trainer::Training;
 
 const RECOVER: &str = "recover --dir office --yes";
+/// Two of four voters have no signer to spare.
+const FORCED: &str = "recover --dir office --yes --force";
 
 /// Four voters who have saved a checkpoint: Ada, Ben, Cleo and the trainer. The first peer has gone for good.
 pub fn friends() -> (Run, [Helper; 3], Training, u64) {
     let (run, first) = Run::begin("");
     let helpers = ["ada", "ben", "cleo"].map(|name| run.join(name, &first, ""));
     let trainer = Training::join(&run, &first);
-    let have_voters = |count| {
-        let voters = |name| Some(read_votes(&run.path(name)).ok()?.1.pop()?.body.voters.as_ref()?.list().len());
-        ["ada", "ben", "cleo", "trainer"].into_iter().all(|name| voters(name) == Some(count)).then_some(())
-    };
     trainer.until(|seal| seal.roster.0.len() == 5);
-    eventually("five voters", || have_voters(5));
+    eventually("five voters", || have_voters(&run, 5));
     drop(first);
     trainer.until(|seal| seal.roster.0.len() == 4);
-    eventually("four voters", || have_voters(4));
+    eventually("four voters", || have_voters(&run, 4));
     let steps = save_beyond(&run, &trainer, trainer.seals().last().unwrap().closed, &["ada", "ben", "cleo"]);
     name_in_office(&run, &helpers[0]);
     (run, helpers, trainer, steps)
+}
+
+fn have_voters(run: &Run, count: usize) -> Option<()> {
+    let voters = |name| Some(read_votes(&run.path(name)).ok()?.1.pop()?.body.voters.as_ref()?.list().len());
+    ["ada", "ben", "cleo", "trainer"].into_iter().all(|name| voters(name) == Some(count)).then_some(())
 }
 
 /// Starts two peers again, and names one in the organiser's folder.
@@ -59,9 +66,10 @@ fn recover_on_a_timer_signs_nothing_until_voters_are_back_who_know_all_that_was_
     assert!(has_signed_nothing(&run));
 
     let _ben = run.start("ben", &format!("--peer {}", ada.place));
-    run.attempt("recover --dir office").assert_refused("nothing was signed");
+    run.attempt(RECOVER).assert_refused("could get a second history");
+    run.attempt("recover --dir office --force").assert_refused("nothing was signed");
     assert!(has_signed_nothing(&run));
-    let said = run.succeed(RECOVER);
+    let said = run.succeed(FORCED);
     assert!(said.contains("The new voters: ada, ben, dan.") && said.contains("In effect"), "{said}");
     assert!(run.anchor("ada").id.era == 0 && !run.path("office/orders").exists());
     run.succeed("export model.safetensors --dir ada");
@@ -74,6 +82,37 @@ fn recover_on_a_timer_signs_nothing_until_voters_are_back_who_know_all_that_was_
     assert!(trainer.seals()[0].closed >= later);
     let said = run.succeed("export model.safetensors --dir cleo");
     assert!(run.exported_steps() == last && said.contains("the newest saved checkpoint"), "{said}");
+}
+
+#[test]
+fn recover_on_a_timer_signs_for_three_of_five_voters() {
+    let (run, helpers, trainer, _) = friends();
+    let dan = run.join("dan", &helpers[0], "");
+    trainer.until(|seal| seal.roster.0.len() == 5);
+    eventually("five voters", || have_voters(&run, 5));
+    // Were they killed one by one, the last four might hand over.
+    helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
+    drop((helpers, dan, trainer));
+    let [_, ada] = &wake(&run, ["ada", "ben"]);
+    let _cleo = run.start("cleo", &format!("--peer {}", ada.place));
+    let said = run.succeed(RECOVER);
+    assert!(said.contains("The new voters: ada, ben, cleo.") && !run.path("office/orders").exists(), "{said}");
+}
+
+#[test]
+fn two_warrants_for_the_same_voters_must_share_two_signers() {
+    let run = Run::describe(RECIPE);
+    run.succeed("init run.toml --dir office");
+    let charter = Office::open(&run.path("office")).unwrap().charter().charter().clone();
+    let log = AnchorLog::new(&charter, PeerKey([0; 32]));
+    let sign = |signers: [u8; 3]| {
+        let warrant = log.draft_warrant(0, signers.map(|it| PeerKey([it; 32])), log.voters().clone());
+        let basis = Basis { run: charter.id(), handover: log.id(), signed_ids: [].into() };
+        run.attempt(&format!("sign {} --dir office --yes", Request { basis, subject: Subject::Warrant(warrant) }))
+    };
+    assert!(sign([1, 2, 3]).succeeded);
+    sign([3, 4, 5]).assert_refused("an earlier recovery");
+    assert!(sign([2, 3, 4]).succeeded);
 }
 
 #[test]
@@ -111,7 +150,7 @@ fn two_halves_that_never_meet_do_not_both_get_a_warrant() {
     drop((helpers, trainer));
     let half = wake(&run, ["ada", "ben"]);
     shell(&run, "cp -a office backup");
-    run.succeed(RECOVER);
+    run.succeed(FORCED);
     let warrants = fs::read(run.path("office/warrants")).unwrap();
     drop(half);
 
@@ -122,7 +161,7 @@ fn two_halves_that_never_meet_do_not_both_get_a_warrant() {
     assert!(fs::read(run.path("office/warrants")).unwrap() == warrants && !run.path("backup/warrants").exists());
 
     // An order does it, and supersedes the warrant.
-    let said = run.succeed(&format!("{RECOVER} --force"));
+    let said = run.succeed(FORCED);
     assert!(said.contains("an earlier recovery has let voters go on"), "{said}");
     let (_ada, era) = (run.start("ada", &format!("--peer {}", cleo.place)), run.anchor("cleo").id.era);
     eventually("Ada to take the order", || (era > 0 && run.anchor("ada").id.era == era).then_some(()));
@@ -133,7 +172,7 @@ fn a_key_that_is_offline_signs_a_warrant() {
     let (run, helpers, trainer, steps) = friends();
     drop((helpers, trainer));
     let _half = wake(&run, ["ada", "ben"]);
-    let said = answering(&run, "recover --dir ada --offline", "swarmstep_request_", |request| {
+    let said = answering(&run, "recover --dir ada --offline --force", "swarmstep_request_", |request| {
         let said = run.succeed(&format!("sign {request} --dir office --yes"));
         assert!(said.contains("gives up nothing saved: 2 voters hand over to 2"), "{said}");
         said.lines().last().unwrap().into()
@@ -161,7 +200,7 @@ fn an_offline_key_refuses_a_warrant_that_could_fork_the_log_and_signs_an_order_b
     let (run, helpers, trainer, _) = friends();
     drop((helpers, trainer));
     let half = wake(&run, ["ada", "ben"]);
-    run.succeed(RECOVER);
+    run.succeed(FORCED);
     drop(half);
     let _other_half = wake(&run, ["cleo", "trainer"]);
     let mut requests = 0;

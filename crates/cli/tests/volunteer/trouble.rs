@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use serde_json::Value;
 use swarmstep_node::audit::Audit;
+use swarmstep_node::disk::{read_votes, state_files};
+use swarmstep_node::status::Warning;
 use swarmstep_node::{Batch, Computed, Loss, Trainer};
 
 use crate::browser::Browser;
@@ -80,14 +82,27 @@ fn the_page_and_the_metrics_show_another_members_held_out_loss_a_spike_and_who_i
     browser.page_when("the held-out loss", |page| has(page, "legend", &legend) && page["dots"] == 1);
     assert_eq!(metric("held_out_loss", &format!("evaluator=\"{EVALUATOR}\"")), Some(1.25));
 
-    let saved = cy.status().checkpoints.iter().nth_back(1).unwrap().epoch;
+    let calm = cy.status().history.last().unwrap().epoch;
     factors[0].store(200, Relaxed);
     let page = browser.page_when("the spike", |page| has(page, "notices", "rollback --to"));
     let after = |words| -> u64 {
         let (_, rest) = page["notices"].as_str().unwrap().split_once(words).unwrap();
         rest.split([',', '.']).next().unwrap().parse().unwrap()
     };
-    assert!((saved..after("The loss jumped at epoch ")).contains(&after("--to ")), "{page}");
+    assert!((1..after("The loss jumped at epoch ")).contains(&after("--to ")), "{page}");
+    eventually("the warning to name the last sound checkpoint that `rollback --to` takes", || {
+        let (status, files) = (cy.status(), state_files(&swarm.folder("ada")).unwrap());
+        let anchor = read_votes(&swarm.folder("ada")).ok()?.0?.newest()?.body.clone();
+        let is_held = |epoch: &u64| files.iter().any(|file| file.to_string_lossy().contains(&format!("{epoch:012}-")));
+        let is_anchored =
+            |&epoch: &u64| anchor.floor.rank.epoch.0 == epoch || anchor.past.iter().any(|it| it.epoch.0 == epoch);
+        let listed = || status.checkpoints.iter().map(|it| it.epoch);
+        let is_right = |warning: &Warning| {
+            matches!(*warning, Warning::LossSpike { sound, checkpoint: Some(named), .. }
+                if sound + 2 >= calm && is_held(&named) && Some(named) == listed().rfind(|&epoch| epoch <= sound))
+        };
+        (listed().all(|epoch| is_anchored(&epoch)) && status.warnings.iter().any(is_right)).then_some(())
+    });
     eventually("its metric", || metric("warning", "loss_spike"));
 
     browser.click("#log");

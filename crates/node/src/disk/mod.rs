@@ -70,7 +70,7 @@ pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;
 pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
 pub use states::state_files;
-pub(crate) use states::{last_stored_epoch, read_state, stored_seals};
+pub(crate) use states::{last_stored_epoch, read_state, stored_seals, write_spare_state};
 pub(crate) use traffic::TrafficFile;
 pub use updates::{UPDATES_FOLDER, update_files};
 pub use votes::{VOTES_FILE, make_founder, make_portable_founder, read_votes};

@@ -53,6 +53,29 @@ pub(crate) fn read_state(folder: &Path, charter: &Charter, seal: &Seal) -> Resul
     Ok(state.filter(|state| Chunk::root(state) == seal.state_root()))
 }
 
+/// Writes a state into `folder` as a peer stores a checkpoint, and gives the file's path. Nothing else there is touched.
+pub(crate) fn write_spare_state(
+    folder: &Path,
+    model: &Model,
+    seal: &Seal,
+    state: Vec<Chunk>,
+) -> Result<PathBuf, FolderError> {
+    file::create_folder(folder)?;
+    let states = States { folder: folder.into() };
+    let (path, metadata, chunks) = (states.path(seal), metadata(seal, true), state.into_iter().map(Ok));
+    let written =
+        file::replace(&path, |file| checkpoint::write_each(file, model, seal.state_root(), chunks, &metadata));
+    written.map_err(io::Error::other).map_err(FolderError::at(&path))?;
+    Ok(path)
+}
+
+fn metadata(seal: &Seal, checkpoint: bool) -> Metadata {
+    Metadata::from([
+        (EPOCH_KEY.into(), seal.epoch.to_string()),
+        (SEAL_KEY.into(), hex::encode(file::checksummed(&(seal.unchecked(), checkpoint)))),
+    ])
+}
+
 /// `None` for a file that is gone or damaged, and an error for one that could not be read.
 pub(super) fn if_sound<T>(path: &Path, read: Result<T, checkpoint::Error>) -> Result<Option<T>, FolderError> {
     match read {
@@ -115,10 +138,7 @@ impl States {
         state: Vec<Page>,
         checkpoint: bool,
     ) -> Result<(), checkpoint::Error> {
-        let metadata = Metadata::from([
-            (EPOCH_KEY.into(), seal.epoch.to_string()),
-            (SEAL_KEY.into(), hex::encode(file::checksummed(&(seal.unchecked(), checkpoint)))),
-        ]);
+        let metadata = metadata(seal, checkpoint);
         let root = Hash::root(&state.iter().map(Contents::hash).collect::<Vec<_>>());
         let chunks = state.into_iter().map(|page| Ok(page.read()?.decode()));
         file::restore_folder(&self.folder)?;

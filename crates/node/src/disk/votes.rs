@@ -195,6 +195,9 @@ impl Votes {
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
     pub(crate) fn write(&mut self, votes: &VoteFile, handovers: &[Anchor]) -> Result<(), FolderError> {
         raise_format_for(&self.folder, handovers.iter().chain(votes.newest()))?;
+        if votes.has_reservation() {
+            format::raise(&self.folder, 6)?;
+        }
         if !handovers.is_empty() {
             let path = self.folder.join(HANDOVERS_FILE);
             self.append(&path, handovers).map_err(FolderError::at(&path))?;

@@ -12,6 +12,8 @@ use crate::disk::{Certainty, file};
 
 pub(super) const ORDERS_FILE: &str = "orders";
 pub(super) const WARRANTS_FILE: &str = "warrants";
+/// The eras of the orders that were signed here and never put in force.
+const WITHHELD_FILE: &str = "withheld-orders";
 /// A new id is above every known one by a random number up to this, so that two copies of a folder choose different ones.
 const ID_SPREAD: u64 = 1 << 32;
 
@@ -80,13 +82,14 @@ impl Office {
     pub fn risk(&self, request: &Request) -> Result<Option<Risk>, OfficeError> {
         let Request { basis, subject } = request;
         if let Subject::Amendments { earlier, added } = subject {
-            return Ok(self.has_missed_amendments(earlier, added)?.then_some(Risk::MissedAmendment));
+            let missed = self.has_missed_amendments(earlier, added)?.then_some(Risk::MissedAmendment);
+            return Ok(missed.max(self.has_missed_order(basis)?.then_some(Risk::MissedOrder)));
         }
         let is_in_the_way = |earlier: &Warranted| match subject {
-            // Two for the same voters that share no signer could each decide an anchor.
+            // Two for the same voters that share just one signer could each decide an anchor, if its disk went back.
             Subject::Warrant(warrant) => {
                 let ours = Warranted::new(0, basis, warrant);
-                earlier.handover == ours.handover && earlier.signers.is_disjoint(&ours.signers)
+                earlier.handover == ours.handover && earlier.signers.intersection(&ours.signers).count() < 2
             }
             _ => earlier.handover.0 >= basis.handover && !basis.signed_ids.contains(&earlier.id),
         };
@@ -99,9 +102,42 @@ impl Office {
         })
     }
 
-    /// Whether the peers in reach have missed the last order that was signed here, which supersedes all the earlier ones.
+    /// Whether the peers in reach have missed the last order that may have been delivered, which supersedes all before it.
     pub fn has_missed_order(&self, basis: &Basis) -> Result<bool, OfficeError> {
-        Ok(self.eras()?.last().is_some_and(|era| !basis.signed_ids.contains(era)))
+        Ok((&self.eras()? - &self.withheld()?).last().is_some_and(|era| !basis.signed_ids.contains(era)))
+    }
+
+    /// As [`approve`](Self::approve), for an order that the caller delivers only after [`release`](Self::release). If it
+    /// never gets that far, no peer is expected to have the order.
+    pub fn approve_withheld(&self, request: &Request, accepted: Option<Risk>) -> Result<Approval, OfficeError> {
+        // A copy of the folder is sure of itself once it has signed an order, which is right only if the peers take that.
+        let is_sure = self.knows_all_orders()?;
+        let approval = self.approve(request, accepted)?;
+        if is_sure {
+            self.withhold_last_order()?;
+        }
+        Ok(approval)
+    }
+
+    /// Notes that the last order that was signed here has not been delivered. False if there is none.
+    pub fn withhold_last_order(&self) -> Result<bool, OfficeError> {
+        let Some(&era) = self.eras()?.last() else { return Ok(false) };
+        self.write_withheld(&(&self.withheld()? | &[era].into())).map(|()| true)
+    }
+
+    /// Notes that the order of this era is about to be delivered. Refuses if the key has signed another, or a warrant, since.
+    pub fn release(&self, era: u64) -> Result<(), OfficeError> {
+        (self.last_id()? == era).then_some(()).ok_or(OfficeError::SignedMeanwhile)?;
+        self.write_withheld(&(&self.withheld()? - &[era].into()))
+    }
+
+    fn withheld(&self) -> Result<BTreeSet<u64>, OfficeError> {
+        Ok(self.lines(WITHHELD_FILE, |line| line.parse().ok())?.into_iter().collect())
+    }
+
+    fn write_withheld(&self, eras: &BTreeSet<u64>) -> Result<(), OfficeError> {
+        let lines = String::from_iter(eras.iter().map(|era| format!("{era}\n")));
+        Ok(file::write(&self.folder.join(WITHHELD_FILE), lines.as_bytes())?)
     }
 
     /// Signs a request, unless its risk is greater than the one that the organiser has `accepted`. It is listed on the disk

@@ -41,8 +41,8 @@ impl Backing {
         };
         self.backed = since.filter(|_| assurance.has_quorum).map(|since| (since, now));
         self.assurance = assurance;
-        // Only the organiser takes one back.
-        while self.saved.pop_back_if(|known| Some(*known) > assurance.saved).is_some() {}
+        // Only the organiser takes one back. The peer then knows of none for a while, but those that the order keeps are saved.
+        while self.saved.pop_back_if(|known| assurance.saved.is_some_and(|saved| *known > saved)).is_some() {}
         self.saved.extend(assurance.saved.filter(|saved| self.saved.back() != Some(saved)));
         self.saved.drain(..self.saved.len().saturating_sub(MAX_SAVED));
     }

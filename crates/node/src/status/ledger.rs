@@ -25,7 +25,6 @@ const MAX_SHARES: usize = 20_000;
 /// Beyond so many contributors, those who gave least are forgotten.
 const MAX_CONTRIBUTORS: usize = 20_000;
 const SHOWN_CONTRIBUTORS: usize = 50;
-const MAX_CHECKPOINTS: usize = 20;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -50,6 +49,9 @@ pub(crate) struct Ledger {
     names: BTreeMap<PeerKey, String>,
     /// Each with its holders, as they were last counted.
     checkpoints: VecDeque<(Checkpoint, u32)>,
+    /// The epochs of those that are on this peer's disk. It cannot know that any other is still kept.
+    #[serde(skip)]
+    pub(super) stored: Vec<u64>,
     /// Why the peer left, if it has, and was not asked to.
     pub(super) ending: Option<String>,
     #[serde(deserialize_with = "Curves::or_empty")]
@@ -88,6 +90,7 @@ impl Ledger {
             totals: BTreeMap::new(),
             names: BTreeMap::new(),
             checkpoints: VecDeque::new(),
+            stored: Vec::new(),
             ending: None,
             curves: Curves::default(),
         }
@@ -140,18 +143,23 @@ impl Ledger {
         self.checkpoints.back().map(|&(_, holders)| holders)
     }
 
+    /// The saved checkpoints that it knows of, oldest first.
+    pub(super) fn checkpoints(&self) -> impl Iterator<Item = Rank> {
+        self.checkpoints.iter().map(|(saved, _)| saved.rank)
+    }
+
     /// Takes a count of those who hold the saved checkpoint.
     pub(super) fn count_holders(&mut self, count: u32) {
         self.checkpoints.back_mut().into_iter().for_each(|(_, holders)| *holders = count);
     }
 
     /// Takes the newest saved checkpoint. Only the organiser's order makes that an older one, or none.
-    /// Of the earlier ones it keeps those that are known to lead to the newest anchor's floor.
+    /// Of the earlier ones it keeps those that the newest anchor names, since holders delete the others first.
     pub(super) fn save(&mut self, saved: Option<Checkpoint>, anchor: &AnchorBody) {
-        self.checkpoints.retain(|(known, _)| Some(*known) <= saved && anchor.has_passed(known.rank) == Some(true));
+        let is_past = |known: &Checkpoint| anchor.past.iter().any(|past| past.seal == known.rank.seal);
+        self.checkpoints.retain(|(known, _)| Some(*known) == saved || Some(*known) < saved && is_past(known));
         if let Some(saved) = saved.filter(|&saved| self.saved() != Some(saved)) {
             self.checkpoints.push_back((saved, HOLDERS_TO_SAVE as u32));
-            self.checkpoints.drain(..self.checkpoints.len().saturating_sub(MAX_CHECKPOINTS));
         }
     }
 
@@ -298,7 +306,7 @@ impl Ledger {
             holders,
         };
         let losses = self.recent.iter().filter_map(|Entry { record, .. }| Some((record.epoch, record.loss?)));
-        let spike = spike::find(losses, self.checkpoints.iter().map(|(saved, _)| saved.rank.epoch.0));
+        let spike = spike::find(losses, self.stored.iter().copied());
         Status {
             run: self.run.clone(),
             peer: self.me.to_string(),

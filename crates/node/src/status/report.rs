@@ -307,7 +307,7 @@ pub enum Warning {
         epoch: u64,
         /// The last epoch whose state is known to have had the usual loss.
         sound: u64,
-        /// The newest saved checkpoint up to that, if this peer remembers one.
+        /// The newest saved checkpoint up to that, if this peer has one on its disk.
         checkpoint: Option<u64>,
     },
     /// Its branch lost to another a short while ago.
@@ -351,7 +351,8 @@ impl fmt::Display for Warning {
             ),
             Self::LossSpike { epoch, sound, checkpoint } => write!(
                 f,
-                "the loss jumped at epoch {epoch}, and has stayed high: if it does not recover, the organiser can go back {}",
+                "the loss jumped at epoch {epoch}, and has stayed high: if it does not recover, the organiser can go back {}, \
+                 and should pause the run while deciding, since old checkpoints are thinned out as it goes on",
                 match checkpoint {
                     Some(checkpoint) => format!("to the checkpoint before that, with swarmstep rollback --to {checkpoint}"),
                     None => format!("with swarmstep rollback, if a checkpoint of epoch {sound} or earlier is still kept"),
@@ -380,8 +381,8 @@ impl fmt::Display for Warning {
             ),
             Self::Discarded { epochs } => write!(
                 f,
-                "this peer's branch has lost, in a split of the swarm or by the organiser's order: {epochs} of its epochs {} \
-                 discarded, and it goes on from the other branch's parameters",
+                "this peer's branch has lost, by the organiser's order for a rollback or a recovery, or in a split of the \
+                 swarm: {epochs} of its epochs {} discarded, and it goes on from the run's parameters",
                 if epochs == 1 { "was" } else { "were" },
             ),
             Self::LacksBacked { epoch } => write!(
@@ -406,7 +407,7 @@ impl fmt::Display for Warning {
             ),
             Self::SetAside { epoch, seal, checkpoints } => write!(
                 f,
-                "the run has gone on without a checkpoint that may have been saved, as after a recovery or a fork, and \
+                "the run has gone on without a checkpoint that may have been saved, as after an order or a fork, and \
                  this peer keeps it: epoch {epoch}, the newest of {checkpoints} set aside. Take it out with swarmstep \
                  export FILE --dir FOLDER --offline --seal {seal}, or have the organiser go back to it with swarmstep \
                  rollback --seal {seal}. To be rid of it, delete states/{epoch:012}-{seal}* in this peer's folder"

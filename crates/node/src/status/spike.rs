@@ -1,12 +1,14 @@
-//! Finds that the loss has jumped and stayed up, and the saved checkpoint from before that.
+//! Finds that the loss has risen and stayed up, and the saved checkpoint from before that.
 
 use super::report::Warning;
 
-/// A loss is compared with the median of so many before it.
+/// A loss is compared with the lowest median of so many in a row. The newest would follow a slow rise.
 const USUAL_EPOCHS: usize = 11;
-/// It is high if it exceeds that by this share, and by so many times their median change from one epoch to the next.
+/// It is high if it exceeds that by this share, and by so many times the recent median change from one epoch to the next.
 const LEAST_RISE: f64 = 0.1;
 const NOISE_FACTOR: f64 = 8.0;
+/// A rise takes some epochs to get high. It had not begun while the loss was within this share of that margin.
+const CALM_SHARE: f64 = 0.25;
 /// Fewer high losses in a row may be hard batches.
 const HIGH_EPOCHS: usize = 3;
 /// An epoch's loss is of the state one or two epochs before.
@@ -14,25 +16,31 @@ const LAG_EPOCHS: u64 = 2;
 
 /// Takes epochs with their losses, oldest first, and the epochs of the saved checkpoints.
 pub(super) fn find(losses: impl Iterator<Item = (u64, f64)>, saved: impl Iterator<Item = u64>) -> Option<Warning> {
-    let (mut usual, mut last_usual, mut high) = (Vec::new(), 0, Vec::new());
+    let (mut usual, mut last_calm, mut high) = (Vec::new(), 0, Vec::new());
+    let (mut level, mut margin) = (f64::INFINITY, 0.0);
     for (epoch, loss) in losses {
-        if usual.last_chunk().is_some_and(|&before| loss > ceiling(before)) {
+        if loss > level + margin {
             high.push(epoch);
-        } else {
-            usual.push(loss);
-            high.clear();
-            last_usual = epoch;
+            continue;
+        }
+        high.clear();
+        usual.push(loss);
+        if let Some(&recent) = usual.last_chunk() {
+            level = level.min(median(recent));
+            margin = (LEAST_RISE * level.abs()).max(NOISE_FACTOR * noise(recent));
+            // One easy batch in the middle of a rise is no calm.
+            if loss.max(median(recent)) <= level + CALM_SHARE * margin {
+                last_calm = epoch;
+            }
         }
     }
-    let sound = last_usual.saturating_sub(LAG_EPOCHS);
+    let sound = last_calm.saturating_sub(LAG_EPOCHS);
     let checkpoint = saved.filter(|&epoch| epoch <= sound).max();
     (high.len() >= HIGH_EPOCHS).then(|| Warning::LossSpike { epoch: high[0], sound, checkpoint })
 }
 
-fn ceiling(before: [f64; USUAL_EPOCHS]) -> f64 {
-    let changes: [f64; USUAL_EPOCHS - 1] = std::array::from_fn(|at| (before[at + 1] - before[at]).abs());
-    let level = median(before);
-    level + (LEAST_RISE * level.abs()).max(NOISE_FACTOR * median(changes))
+fn noise(losses: [f64; USUAL_EPOCHS]) -> f64 {
+    median::<{ USUAL_EPOCHS - 1 }>(std::array::from_fn(|at| (losses[at + 1] - losses[at]).abs()))
 }
 
 fn median<const N: usize>(mut values: [f64; N]) -> f64 {
@@ -59,6 +67,17 @@ mod tests {
         }
         let early = warning(60, |epoch| if epoch >= 40 { 9.0 } else { 0.0 });
         assert_eq!(early, Some(Warning::LossSpike { epoch: 40, sound: 37, checkpoint: None }));
+    }
+
+    #[test]
+    fn a_slow_rise_is_told_with_a_checkpoint_from_where_it_was_still_within_the_noise() {
+        for each_epoch in [0.01, 0.03, 0.1] {
+            let rise = |epoch: u64| epoch.saturating_sub(200) as f64 * each_epoch;
+            let Some(Warning::LossSpike { checkpoint: Some(named), .. }) = warning(400, rise) else {
+                panic!("a rise of {each_epoch} an epoch is not told");
+            };
+            assert!(named >= 190 && rise(named) < 0.4, "{named}, at {each_epoch} an epoch");
+        }
     }
 
     #[test]

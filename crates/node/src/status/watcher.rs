@@ -266,6 +266,10 @@ impl Watcher {
             Arc::make_mut(&mut self.ledger).save(snapshot.assurance.saved, anchor);
             self.unwritten = true;
         }
+        let stored = Vec::from_iter(self.ledger.checkpoints().filter(|&it| peer.has_stored(it)).map(|it| it.epoch.0));
+        if self.ledger.stored != stored {
+            Arc::make_mut(&mut self.ledger).stored = stored;
+        }
         if let Some(count) = snapshot.round.and_then(|round| round.saved_copies)
             && self.ledger.holders() != Some(count)
         {

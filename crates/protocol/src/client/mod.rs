@@ -11,5 +11,5 @@ mod survey;
 mod tests;
 mod visitor;
 
-pub use request::{Arrival, OwnDisk, StateCopy, VisitError, Wish};
+pub use request::{Arrival, OwnDisk, StateCopy, Unanchored, VisitError, Wish};
 pub use visitor::{Basis, Delivery, Draft, Footing, Handover, NoWarrant, Quorum, Repeat, Stakes, Visitor, warrant_for};

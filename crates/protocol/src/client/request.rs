@@ -1,11 +1,12 @@
 //! What a visitor is sent for, and what it comes back with.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crate::types::anchor::Anchor;
-use crate::types::branch::Checkpoint;
+use crate::types::branch::{Checkpoint, Rank};
 use crate::types::charter::Charter;
 use crate::types::ids::{Epoch, PeerKey, SealName};
 use crate::types::keys::{Passes, Verifier};
@@ -96,7 +97,9 @@ pub enum VisitError {
     TooFewVoters { epoch: Epoch, voters: usize },
     #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]
     NoneSavedYet { epoch: Epoch, every: u64 },
-    #[error("no checkpoint of epoch {epoch} is kept, and {}", list(in_reach))]
+    #[error("the peers in reach know of no saved checkpoint, but no quorum of the voters was seen, so one may exist")]
+    NoneKnown,
+    #[error("no checkpoint of epoch {epoch} is kept under the run's anchors, and {}", list(in_reach))]
     NotKept { epoch: Epoch, in_reach: Vec<Epoch> },
     #[error("no peer in reach has sent a sound copy of the checkpoint of epoch {epoch}, and {}", list(in_reach))]
     NoLender { epoch: Epoch, in_reach: Vec<Epoch> },
@@ -104,6 +107,35 @@ pub enum VisitError {
     NoState,
     #[error("no peer in reach has sent a sound copy of the state of seal {0}")]
     NoSuchSeal(SealName),
+}
+
+/// States that some disk has and no anchor names. It prints as a sentence that says how to get them, or as nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unanchored(pub Vec<Rank>);
+
+impl Unanchored {
+    /// More would bury the refusal that they come with.
+    const MOST: usize = 12;
+
+    /// Those of these `states` that are nearest to an epoch, or else the newest.
+    pub fn near(epoch: Option<Epoch>, states: impl Iterator<Item = Rank>) -> Self {
+        let distance = |state: Rank| (state.epoch.0.abs_diff(epoch.map_or(u64::MAX, |it| it.0)), state);
+        Self(BTreeSet::from_iter(states.map(distance)).into_iter().take(Self::MOST).map(|(_, state)| state).collect())
+    }
+}
+
+impl fmt::Display for Unanchored {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let states = self.0.iter().map(|it| format!("epoch {} with --seal {}", it.epoch, SealName::of(it.seal)));
+        write!(
+            f,
+            "These states can be had too, though no anchor names them now, and some may be undone or unsaved: {}.",
+            Vec::from_iter(states).join(", ")
+        )
+    }
 }
 
 fn list(epochs: &[Epoch]) -> String {

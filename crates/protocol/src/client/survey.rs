@@ -25,6 +25,8 @@ const INQUIRE_EVERY: Duration = ms(500);
 pub(super) const SILENCE: Duration = ms(6000);
 /// After the first answer, the others are waited for this long. A wide search takes twice that.
 const SURVEY: Duration = ms(3000);
+/// A leader lists a voter for less than this after its last report.
+const REPORT_LIFE: Duration = ms(2000);
 /// The next part of a long log is waited for this long, while any peer says that there is more.
 const LOG_PATIENCE: Duration = ms(30_000);
 /// A quorum that is at work makes an anchor within this long that is surely newer than the visit.
@@ -48,6 +50,8 @@ struct Source {
     asked_at: Option<Time>,
     /// When it was last asked for anchors.
     asked_for_anchors_at: Time,
+    /// When it last listed each of its reporters. One answer leaves out those who have yet to report on a new anchor.
+    reporters: BTreeMap<PeerKey, Time>,
 }
 
 /// A log that takes many messages. Each is large, so one peer is asked for them, and now and then another in case that
@@ -86,6 +90,7 @@ pub(super) struct Survey {
     inquire_at: Time,
     /// When the first answer came, or the last that left anchors to be fetched.
     answered_at: Option<Time>,
+    renewed_at: Time,
     /// Since when it has asked for every address that the peers know.
     wide_since: Option<Time>,
     /// Whether the run has records in the public DHT, and when they were first and last asked for.
@@ -114,6 +119,7 @@ impl Survey {
             confirmed: None,
             inquire_at: now,
             answered_at: None,
+            renewed_at: now,
             wide_since: None,
             has_rendezvous: arrival.charter.clauses.rendezvous,
             asked_rendezvous: None,
@@ -125,19 +131,18 @@ impl Survey {
     }
 
     /// The same, but for those who have said nothing since the survey was renewed. They may have been cut off just now.
-    fn answers(&self) -> impl Iterator<Item = (PeerId, &Holdings)> {
+    pub fn answers(&self) -> impl Iterator<Item = (PeerId, &Holdings)> {
         self.holdings().filter(|(peer, _)| self.sources[peer].has_answered)
     }
 
     /// Those who say that they have a state.
     pub fn holders_of(&self, state: Rank) -> impl Iterator<Item = PeerId> {
-        let has = move |it: &Holdings| it.held.is_some_and(|(_, held)| held == state) || it.stored.contains(&state);
-        self.holdings().filter(move |(_, holdings)| has(holdings)).map(|(peer, _)| peer)
+        self.holdings().filter(move |(_, holdings)| holdings.has(state)).map(|(peer, _)| peer)
     }
 
     /// The peers in reach that have proved an invitation that may vote.
     pub fn candidates(&self) -> impl Iterator<Item = Voter> {
-        self.holdings().filter_map(|(peer, holdings)| {
+        self.answers().filter_map(|(peer, holdings)| {
             let (voter, pass) = holdings.voter.as_ref()?;
             let invitation = self.passes.invitation(&peer.key, pass)?;
             Some(Voter { peer: peer.key, file: voter.file, invitation })
@@ -146,9 +151,26 @@ impl Survey {
 
     /// The same peers, and the voters who report to a leader in reach.
     pub fn present(&self) -> Vec<Voter> {
+        self.present_since(None)
+    }
+
+    /// Those of them who are known to have been there after the survey was renewed.
+    pub fn surely_present(&self) -> Vec<Voter> {
+        self.present_since(Some(self.renewed_at + REPORT_LIFE))
+    }
+
+    /// How many peers have answered, or report to one that has.
+    pub fn peers_in_reach(&self) -> usize {
+        let present = self.present().into_iter().map(|voter| voter.peer);
+        BTreeSet::from_iter(self.answers().map(|(peer, _)| peer.key).chain(present)).len()
+    }
+
+    fn present_since(&self, since: Option<Time>) -> Vec<Voter> {
         let (voters, handover) = (self.anchors.voters(), self.anchors.handover_id());
         let leaders = self.answers().filter(|(_, it)| (handover..=self.anchors.id()).contains(&it.anchor));
-        let reporters = leaders.flat_map(|(_, it)| &it.reporters).filter_map(|peer| voters.get(peer).copied());
+        let reporters =
+            leaders.flat_map(|(peer, _)| &self.sources[&peer].reporters).filter(|(_, at)| Some(**at) >= since);
+        let reporters = reporters.filter_map(|(peer, _)| voters.get(peer).copied());
         let all = reporters.filter(|voter| !self.passes.knows_revoked(voter.invitation)).chain(self.candidates());
         BTreeMap::from_iter(all.map(|voter| (voter.peer, voter))).into_values().collect()
     }
@@ -198,19 +220,6 @@ impl Survey {
         self.began.is_some()
     }
 
-    /// The voters who have not answered with the vote file that the list of voters names.
-    pub fn silent_voters(&self) -> Vec<Voter> {
-        let answered =
-            Vec::from_iter(self.answers().filter_map(|(peer, it)| Some((peer.key, it.voter.as_ref()?.0.file))));
-        self.anchors
-            .voters()
-            .list()
-            .iter()
-            .filter(|voter| !answered.contains(&(voter.peer, voter.file)))
-            .copied()
-            .collect()
-    }
-
     /// Whether the newest anchor's floor is the last that these voters have made. So it is if a quorum has answered, remembers
     /// its votes, and has cast none for another floor or for other voters. Fewer could have missed a warrant.
     pub fn knows_last_floor(&self) -> bool {
@@ -222,6 +231,11 @@ impl Survey {
         });
         let witnesses = BTreeSet::from_iter(witnesses.map(|(peer, _)| peer.key));
         !self.has_conflict && witnesses.len() >= voters.quorum()
+    }
+
+    /// Whether the log that it has now, and no other, has been [`confirmed`](Self::confirmed).
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed.is_some_and(|(era, _)| era == self.anchors.id().era) && !self.has_conflict
     }
 
     /// Whether it is [`confirmed`](Self::confirmed), or there is no use in waiting for that.
@@ -238,9 +252,15 @@ impl Survey {
     /// Has the survey count as incomplete until everybody has had the time to answer again.
     pub fn renew(&mut self) {
         self.answered_at = self.answered_at.map(|_| self.now);
+        self.renewed_at = self.now;
         self.sources.values_mut().for_each(|source| source.has_answered = false);
         self.addresses.values_mut().for_each(|due| *due = self.now);
         self.hurry();
+    }
+
+    /// Whether those who have said nothing since then will not.
+    pub fn is_renewal_over(&self) -> bool {
+        self.now - self.renewed_at > SILENCE + SURVEY
     }
 
     /// Begins to ask for every address that the peers know, and not just those of the present holders.
@@ -260,7 +280,7 @@ impl Survey {
 
     /// Whether a quorum is at work. One peer's word will do, so that no liar can hide it.
     pub fn is_fresh(&self) -> bool {
-        self.holdings().any(|(_, holdings)| holdings.is_fresh && holdings.anchor.era == self.anchors.id().era)
+        self.answers().any(|(_, holdings)| holdings.is_fresh && holdings.anchor.era == self.anchors.id().era)
     }
 
     /// The newest epoch of the anchored history that anybody in reach is at.
@@ -300,6 +320,7 @@ impl Survey {
                 has_answered: false,
                 asked_at: None,
                 asked_for_anchors_at: self.now,
+                reporters: BTreeMap::new(),
             };
             self.sources.entry(contact.id).or_insert(source);
             self.inquire(contact.id);
@@ -344,6 +365,8 @@ impl Survey {
         let Some(source) = self.sources.get_mut(&from) else { return Ok(()) };
         let since_began = asked_at.zip(self.began).map(|(asked_at, began)| asked_at - began);
         let is_newer_than_visit = age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
+        source.reporters.retain(|peer, at| self.now - *at < SURVEY && self.anchors.voters().get(peer).is_some());
+        source.reporters.extend(holdings.reporters.iter().map(|&peer| (peer, self.now)));
         (source.holdings, source.has_answered) = (Some(holdings), true);
         if is_full && self.anchors.id() > before {
             let rival_at = self.long_log.as_ref().map_or(self.now + SILENCE, |log| log.rival_at);

@@ -151,6 +151,11 @@ impl Anchoring {
         self.file.set_records(cx, records);
     }
 
+    /// The records that are on the disk.
+    pub fn synced_records(&self) -> Option<&Records> {
+        self.file.synced_records()
+    }
+
     /// Begins on the anchor after the log's newest, which has just changed.
     pub fn on_new_anchor(&mut self, cx: &mut Context) {
         cx.resignations.keep_since(cx.anchors.handover());

@@ -80,6 +80,10 @@ impl FileWriter {
         &self.wanted.records
     }
 
+    pub fn synced_records(&self) -> Option<&Records> {
+        self.synced.as_ref().map(|file| &file.records)
+    }
+
     pub fn set_records(&mut self, cx: &mut Context, records: &Records) {
         if self.wanted.records != *records {
             self.wanted.records = records.clone();

@@ -24,4 +24,6 @@ pub(crate) enum Record {
     Superseded,
     /// A rollback has undone it.
     Undone,
+    /// It is the floor of a signed order of this era, and stays until the log has that order or a later one.
+    Reserved { era: u64 },
 }

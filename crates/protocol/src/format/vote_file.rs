@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::checkpoint_record::Records;
+use super::checkpoint_record::{Record, Records};
 use crate::types::anchor::votes::Votes;
 use crate::types::anchor::{Anchor, AnchorId, AnchorLog};
 use crate::types::branch::Checkpoint;
@@ -47,6 +47,11 @@ impl VoteFile {
     /// The newest checkpoint that its peer knew to be saved.
     pub fn saved(&self) -> Option<Checkpoint> {
         self.saved
+    }
+
+    /// Whether it reserves a checkpoint for an order. No format before 6 has such a record.
+    pub fn has_reservation(&self) -> bool {
+        self.records.values().any(|record| matches!(record, Record::Reserved { .. }))
     }
 
     /// Whether it is the file of the only voter, so that any copy of it could make anchors with nobody's help.

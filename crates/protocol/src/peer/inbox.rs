@@ -8,7 +8,7 @@ use crate::runtime::detour::Detours;
 use crate::types::ids::{PeerId, RoundId};
 use crate::types::payload::Payload;
 use crate::types::time::ms;
-use crate::wire::message::{Label, Lag, Message, Notice, RoundMessage, Ticket, encoded_len};
+use crate::wire::message::{Label, Lag, Message, Notice, RoundMessage, Ticket, Visit, encoded_len};
 use crate::wire::note::Refusal;
 
 /// A message for another round waits this long for this peer to get there. Then one of the two is out of step.
@@ -76,16 +76,7 @@ impl Peer {
             (Message::MissedSeal(seal), None) => self.on_missed_seal(from, seal),
             (Message::Anchoring(message), None) => self.on_anchoring(from, *message),
             (Message::Papers(papers), None) => self.on_papers(from, papers),
-            (Message::Visit(visit), None) => {
-                let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
-                let (replica, checkpoints, lobby) = (&self.replica, &self.checkpoints, &self.lobby);
-                let (voter, has_open_vote) = (self.anchoring.voter(cx), self.anchoring.has_open_vote(cx));
-                // One that cannot write its votes would hold up a warrant that named it.
-                let voter = voter.filter(|_| self.anchoring.working_file(cx).is_some());
-                let (reporters, rounds) = (self.anchoring.reporting_voters(cx), &self.anchoring.rounds);
-                let leader = Sources { replica, checkpoints, lobby, plan, rounds, voter, has_open_vote, reporters };
-                self.lender.on_visit(cx, &leader, from, *visit);
-            }
+            (Message::Visit(visit), None) => self.on_visit(from, *visit),
             (Message::OfferCheckpoint(checkpoint), None) => {
                 self.checkpoints.on_offer(cx, self.replica.tip(), &mut self.exchange, from, checkpoint);
             }
@@ -97,6 +88,28 @@ impl Peer {
                 Ok(seal) => self.checkpoints.on_copy(cx, self.replica.tip(), &mut self.exchange, from, seal),
                 Err(error) => cx.refuse(Some(from), error),
             },
+        }
+    }
+
+    fn on_visit(&mut self, from: PeerId, visit: Visit) {
+        let cx = &mut self.cx;
+        match visit {
+            Visit::Reserve(request) => {
+                if let Err(reason) = self.checkpoints.on_reserve(cx, &mut self.exchange, from, *request) {
+                    cx.refuse(Some(from), reason);
+                }
+            }
+            Visit::Reserved(answer) => self.checkpoints.on_reserved(cx, from, answer),
+            visit => {
+                let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
+                let (replica, checkpoints, lobby) = (&self.replica, &self.checkpoints, &self.lobby);
+                let (voter, has_open_vote) = (self.anchoring.voter(cx), self.anchoring.has_open_vote(cx));
+                // One that cannot write its votes would hold up a warrant that named it.
+                let voter = voter.filter(|_| self.anchoring.working_file(cx).is_some());
+                let (reporters, rounds) = (self.anchoring.reporting_voters(cx), &self.anchoring.rounds);
+                let leader = Sources { replica, checkpoints, lobby, plan, rounds, voter, has_open_vote, reporters };
+                self.lender.on_visit(cx, &leader, from, visit);
+            }
         }
     }
 

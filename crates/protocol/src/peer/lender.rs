@@ -109,9 +109,12 @@ impl Lender {
                     say(cx, from, Visit::Head(round.head.unchecked(), cx.anchors.amendments().clone()));
                 }
             }
-            Visit::Catalogue(_) | Visit::Head(..) | Visit::Loan(_) | Visit::Recalled(_) => {
-                cx.refuse(Some(from), Refusal::Malformed)
-            }
+            Visit::Catalogue(_)
+            | Visit::Head(..)
+            | Visit::Loan(_)
+            | Visit::Recalled(_)
+            | Visit::Reserve(_)
+            | Visit::Reserved(_) => cx.refuse(Some(from), Refusal::Malformed),
         }
     }
 

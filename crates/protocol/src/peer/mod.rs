@@ -402,6 +402,7 @@ impl Peer {
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         Detours::advance(cx, plan, tip.closed);
+        self.checkpoints.advance_reservation(cx, &self.replica, &mut self.exchange, self.anchoring.synced_records());
         self.checkpoints.advance(cx, &self.replica, plan, self.anchoring.pinned(), &mut self.exchange);
         self.anchoring.set_records(cx, self.checkpoints.records());
         // After a blackout or a cut, it may be that nobody who can be dialled has the state.

@@ -86,6 +86,11 @@ pub struct RoundSnapshot {
 }
 
 impl Peer {
+    /// Whether a state is on its disk.
+    pub fn has_stored(&self, state: Rank) -> bool {
+        self.checkpoints.seal_of(state).is_some()
+    }
+
     /// Its place in its round, which it has whenever it is asked to compute.
     pub fn seating(&self) -> Option<Seating> {
         let round = self.round.as_ref()?;

@@ -10,6 +10,7 @@ mod archive;
 mod journal;
 mod records;
 mod repair;
+mod reserve;
 mod resume;
 mod retention;
 mod scrub;
@@ -28,6 +29,7 @@ use self::archive::Archive;
 use self::journal::Journal;
 use self::records::Outlook;
 use self::repair::Copies;
+use self::reserve::Reservation;
 use self::resume::Resume;
 use self::scrub::Checks;
 use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
@@ -89,6 +91,7 @@ pub(crate) struct Checkpoints {
     last_found: Option<Seal>,
     resume: Resume,
     copies: Copies,
+    reservation: Option<Reservation>,
     checks: Checks,
     stride: Stride,
     wear: Wear,
@@ -290,7 +293,7 @@ impl Checkpoints {
             let unread =
                 self.stored.range(floor..).rfind(|(rank, it)| is_unread(it) && self.checks.retry_of(**rank).is_due(cx));
             let next = self.resume.wants().or(unread.map(|(&rank, _)| rank)).or(self.copies.wants());
-            let next = next.or(self.checks.wants(cx));
+            let next = next.or(self.reserved_unread()).or(self.checks.wants(cx));
             let next = next.and_then(|rank| self.stored.get(&rank));
             self.loading = next.map(|stored| (cx.run(Work::Load(stored.seal.clone())), stored.seal.rank()));
         }
@@ -342,6 +345,7 @@ impl Checkpoints {
     fn delete(&mut self, cx: &mut Context, which: impl Fn(&Context, &Stored) -> bool) {
         let spent = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_)) && which(cx, it));
         let spent = spent.filter(|it| !self.checks.retry_of(it.seal.rank()).has_failed());
+        let spent = spent.filter(|it| !self.is_reserved(it.seal.rank()));
         for name in spent.map(|stored| stored.seal.checkpoint()).collect::<Vec<_>>() {
             let was_checkpoint = self.stored.remove(&name.rank).is_some_and(|stored| stored.checkpoint);
             // Two branches can seal the very same update. The checkpoint is held for as long as either file is.
@@ -414,6 +418,7 @@ impl Checkpoints {
             Some(_) => self.checks.clear(rank),
             None => self.on_bad_read(cx, rank, output),
         }
+        self.reservation.iter_mut().zip(&loaded).for_each(|(it, loaded)| it.on_loaded(cx, exchange, loaded));
         self.copies.on_loaded(cx, exchange, rank, loaded.as_ref());
         self.resume.on_loaded(cx, replica, rank, loaded);
     }

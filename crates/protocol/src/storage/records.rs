@@ -70,6 +70,10 @@ impl Record {
             _ if log.saved() == Some(anchor.floor) && is_before_floor() => Self::Superseded,
             Self::SetAside if backed && in_tip == Some(true) => Self::MaybeSaved,
             Self::SetAside | Self::Undone => self,
+            // The organiser has agreed to lose only what it was told of.
+            Self::MaybeSaved if (seal.epoch > order.reached || log.was_order_partial()) && is_undone() => {
+                Self::SetAside
+            }
             _ if is_undone() => Self::Undone,
             Self::Unnamed { era, had_quorum } if era == anchor.id.era && !is_of_other_log() => Self::Unnamed {
                 era,
@@ -102,6 +106,16 @@ impl Checkpoints {
     pub(super) fn review(&mut self, cx: &mut Context, outlook: &Outlook) {
         let before = std::mem::take(&mut self.records);
         for Stored { seal, checkpoint, condition } in self.stored.values() {
+            let asked = self.reservation.as_ref().and_then(|it| it.era_of(seal.rank()));
+            let reserved = match before.get(&seal.hash()) {
+                Some(Record::SetAside) => None,
+                Some(&Record::Reserved { era }) => asked.max(Some(era)),
+                _ => asked,
+            };
+            if let Some(era) = reserved.filter(|&era| era > cx.anchors.id().era) {
+                self.records.insert(seal.hash(), Record::Reserved { era });
+                continue;
+            }
             // The state at which a peer left off can be a copy of a checkpoint too.
             if !has_holders(seal) || !(*checkpoint || seal.is_checkpoint()) {
                 continue;

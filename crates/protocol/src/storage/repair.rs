@@ -137,8 +137,17 @@ impl Checkpoints {
         self.copies.spares.iter().filter(|spare| cx.now - spare.since > COPY_PATIENCE).map(|spare| spare.id.into())
     }
 
+    pub(super) fn holders_and_spares(&self, cx: &Context) -> Vec<Contact> {
+        self.holders.iter().flat_map(|(_, holders)| holders).copied().chain(self.spares(cx)).collect()
+    }
+
+    /// Whether no state has failed to be written lately.
+    pub(super) fn is_writable(&self, cx: &Context) -> bool {
+        self.copies.unwritable_at.is_none_or(|at| cx.now - at >= DISK_DOUBTED_FOR)
+    }
+
     /// Whether it has no file of a checkpoint, or only one that it cannot read.
-    fn lacks(&self, rank: Rank) -> bool {
+    pub(super) fn lacks(&self, rank: Rank) -> bool {
         !self.stored.get(&rank).is_some_and(|stored| stored.checkpoint) || self.checks.retry_of(rank).has_failed()
     }
 
@@ -151,7 +160,7 @@ impl Checkpoints {
             && name.rank.epoch.0 > 0
             && self.lacks(name.rank)
             && (is_anchored(cx, name) || is_current(cx, tip, name) && self.has_room(cx, tip))
-            && self.copies.unwritable_at.is_none_or(|at| cx.now - at >= DISK_DOUBTED_FOR)
+            && self.is_writable(cx)
     }
 
     /// Offers its newest checkpoint to the holders who lack it, unless a newer one is held or just being stored.
@@ -326,7 +335,7 @@ impl Checkpoints {
 }
 
 /// Sends a message once to each of `peers` that can be reached.
-fn tell(cx: &mut Context, mut peers: Vec<Contact>, message: &Message) {
+pub(super) fn tell(cx: &mut Context, mut peers: Vec<Contact>, message: &Message) {
     peers.retain(|peer| peer.id != cx.me.id && (peer.address.is_some() || cx.has_heard_lately(peer.id)));
     peers.sort_by_key(|peer| peer.id);
     peers.dedup_by_key(|peer| peer.id);

@@ -13,6 +13,8 @@ use crate::wire::message::Report;
 const MAX_UNSAVED: usize = 8;
 /// Older checkpoints leave room for so many states: the next checkpoint, and the one that must fit for a mark to be written.
 const SPARE_STATES: usize = 2;
+/// Beside the past floors it keeps no more older checkpoints than so many, so that a visitor can be told of them all.
+const MAX_RECENT: usize = 64;
 
 impl Checkpoints {
     fn record(&self, rank: Rank) -> Option<Record> {
@@ -22,6 +24,11 @@ impl Checkpoints {
     /// Whether an anchor may have named it, and nothing has made it safe to delete since.
     pub(super) fn may_have_been_saved(&self, rank: Rank) -> bool {
         matches!(self.record(rank), Some(Record::MaybeSaved | Record::SetAside))
+    }
+
+    /// Whether an order that may yet come has it as its floor.
+    pub(super) fn is_reserved(&self, rank: Rank) -> bool {
+        matches!(self.record(rank), Some(Record::Reserved { .. }))
     }
 
     /// Whether a log that old disks have forked may have saved it.
@@ -82,8 +89,7 @@ impl Checkpoints {
     /// this peer's branch: an order may have overruled an older one. `pinned` may be named by the next.
     pub(super) fn delete_superseded(&mut self, cx: &mut Context, tip: &Seal, pinned: Option<Checkpoint>, holds: bool) {
         let anchor = cx.anchors.anchor().clone();
-        // What a rollback has undone stays until the run has saved something new, in case the rollback was a mistake.
-        if !anchor.saves() || anchor.body.floor.rank.rollback != anchor.body.rollback {
+        if !anchor.saves() {
             return;
         }
         let mut kept = self.needed(&anchor.body, tip);
@@ -145,18 +151,26 @@ impl Checkpoints {
             rank > floor && (is_allowed || tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch))
         };
         let is_needed = |&it: &Rank| it == floor || is_next(it) || self.may_have_been_saved(it) || self.is_in_doubt(it);
-        self.checkpoints().filter(is_needed).collect()
+        self.checkpoints().filter(|it| is_needed(it) || self.is_reserved(*it)).collect()
     }
 
     /// As many older checkpoints as its user allows, and as the disk has room for beside the states that are `needed`.
     fn worth_keeping(&self, cx: &Context, needed: &[Rank]) -> Vec<Rank> {
         let states = |bytes: u64| usize::try_from(bytes / cx.charter.state_bytes().max(1)).unwrap_or(usize::MAX);
         let staying = self.stored.iter().filter(|(rank, it)| !it.checkpoint || needed.contains(rank)).count();
+        let staying = staying + usize::from(self.awaits_reserved());
         let room = self.capacity_bytes.map_or(usize::MAX, states).saturating_sub(staying + SPARE_STATES);
-        let past = cx.anchors.newest().past_by_lifetime();
-        let past = past.filter_map(|past| self.checkpoints().find(|rank| rank.seal == past.seal));
+        let anchor = cx.anchors.newest();
+        let past = anchor.past_by_lifetime().filter_map(|past| self.checkpoints().find(|rank| rank.seal == past.seal));
         let undone = self.checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
-        let allowed = past.chain(undone).take(states(self.history_bytes));
+        // A rollback may have been a mistake. So until the run has saved something new, only a lack of room deletes any.
+        let is_on_trial = anchor.floor.rank.rollback != anchor.rollback;
+        let (first, last) = if is_on_trial { (undone, None) } else { (None, undone) };
+        let best = Vec::from_iter(first.into_iter().chain(past).chain(last));
+        let is_older = |rank: Rank| matches!(self.record(rank), Some(Record::Superseded | Record::Undone));
+        let recent = self.checkpoints().rev().filter(|it| is_older(*it) && !best.contains(it) && !needed.contains(it));
+        let most = if is_on_trial { usize::MAX } else { states(self.history_bytes) };
+        let allowed = best.iter().copied().chain(recent.take(MAX_RECENT)).take(most);
         allowed.filter(|rank| !needed.contains(rank)).take(room).collect()
     }
 }

@@ -14,10 +14,32 @@ use crate::known_issues::wait;
 use crate::swarm::{Letter, ORGANISER, Swarm, address, charter, id};
 use crate::warrants::{STALE, cut_off, settled_under, signed};
 
-const DIALABLE: usize = 2;
+pub const DIALABLE: usize = 2;
+
+pub fn run_charter() -> Charter {
+    Charter { checkpoint_every: 4, ..charter() }
+}
+
+/// A visitor that knows of peer 0.
+pub fn arrive(swarm: &Swarm, seat: usize) -> Visitor {
+    let arrival = Arrival {
+        charter: Arc::new(run_charter()),
+        organiser: ORGANISER,
+        verifier: Arc::new(FakeSigner(id(seat).key)),
+        passes: Arc::new(FakePasses),
+        addresses: vec![address(0)],
+        disk: OwnDisk::default(),
+    };
+    Visitor::new(arrival, swarm.now)
+}
 
 /// Drives a visitor until it has an answer. It borrows the identity of the peer `seat`, which is frozen.
-fn until<T>(swarm: &mut Swarm, seat: usize, visitor: &mut Visitor, answer: impl Fn(&Visitor) -> Option<T>) -> T {
+pub fn until<T>(
+    swarm: &mut Swarm,
+    seat: usize,
+    visitor: &mut Visitor,
+    mut answer: impl FnMut(&mut Visitor) -> Option<T>,
+) -> T {
     let end = swarm.now + RECOVERY;
     loop {
         assert!(swarm.now < end, "the visit never ended");
@@ -34,9 +56,12 @@ fn until<T>(swarm: &mut Swarm, seat: usize, visitor: &mut Visitor, answer: impl 
                 _ => {}
             }
         }
-        let hear = |swarm: &mut Swarm, Letter { from, to, message, .. }: &Letter| {
-            if *to == seat && matches!(message, Message::Visit(_)) {
-                visitor.handle(swarm.now, Event::Received { from: id(*from), message: message.clone(), payload: None });
+        let hear = |swarm: &mut Swarm, Letter { from, to, message, payload }: &Letter| {
+            if *to == seat && matches!(message, Message::Visit(_) | Message::Chunk(..)) {
+                visitor.handle(
+                    swarm.now,
+                    Event::Received { from: id(*from), message: message.clone(), payload: payload.clone() },
+                );
             }
         };
         swarm.run(Duration::from_millis(100), |_| false, hear);
@@ -59,16 +84,8 @@ fn recover(peers: usize, left: usize, restarts: bool, is_forced: bool) -> Result
     wait(&mut swarm, STALE);
     let saved = swarm.peer(0).anchors().saved();
 
-    let arrival = Arrival {
-        charter: Arc::new(Charter { checkpoint_every: 4, ..charter() }),
-        organiser: ORGANISER,
-        verifier: Arc::new(FakeSigner(id(seat).key)),
-        passes: Arc::new(FakePasses),
-        addresses: vec![address(0)],
-        disk: OwnDisk::default(),
-    };
-    let mut visitor = Visitor::new(arrival, swarm.now);
-    assert_eq!(until(&mut swarm, seat, &mut visitor, Visitor::quorum), Quorum::Lacking);
+    let mut visitor = arrive(&swarm, seat);
+    assert_eq!(until(&mut swarm, seat, &mut visitor, |visitor| visitor.quorum()), Quorum::Lacking);
     let warrant = signed(Warrant { id: 1, ..visitor.warrant(is_forced)? }, ORGANISER);
     visitor.deliver_warrant(warrant.clone());
     until(&mut swarm, seat, &mut visitor, |visitor| visitor.is_warrant_in_effect().then_some(()));
@@ -93,4 +110,10 @@ fn a_forced_warrant_takes_the_fewest_voters_who_meet_every_quorum_though_only_tw
 fn without_force_a_warrant_leaves_out_too_few_voters_to_confirm_a_round() {
     assert_eq!(recover(12, 7, true, false), Ok((0..7).collect()));
     assert!(matches!(recover(12, 6, true, false), Err(NoWarrant::ManyAway(away)) if away.len() == 6));
+}
+
+#[test]
+fn without_force_a_warrant_has_a_signer_to_spare() {
+    assert!(matches!(recover(4, 2, true, false), Err(NoWarrant::NoneToSpare(away)) if away.len() == 2));
+    assert_eq!(recover(5, 3, true, false), Ok((0..3).collect()));
 }

@@ -363,11 +363,21 @@ fn the_newest_state_is_taken_from_whoever_is_furthest_even_at_epoch_0() {
 
 #[test]
 fn an_older_checkpoint_is_taken_only_if_it_is_anchored_and_otherwise_those_in_reach_are_listed() {
-    let peers = vec![saving(&[1, 2, 4], honest(4, &[4, 3, 1]))];
+    let peers = vec![saving(&[1, 2, 4], honest(4, &[4, 3, 1])); 3];
     let epoch = |epoch| visit(Wish::Epoch(Epoch(epoch)), peers.clone()).0;
     assert_eq!((epoch(1), epoch(4)), (Ok((1, true)), Ok((4, true))));
     assert_eq!(epoch(2), Err(no_lender(2, &[1, 4])));
     assert_eq!(epoch(3), Err(VisitError::NotKept { epoch: Epoch(3), in_reach: vec![Epoch(1), Epoch(4)] }));
+    assert_eq!(visit(Wish::Epoch(Epoch(3)), peers[..1].into()).0, Err(no_lender(3, &[1, 4])), "one voter cannot know");
+}
+
+#[test]
+fn if_the_floor_is_gone_the_seals_of_the_other_states_in_reach_are_named() {
+    let answer = |visitor: &mut Visitor| Some((visitor.outcome()?.is_err(), visitor.unanchored().to_string()));
+    let peers = vec![saving(&[1, 2], honest(4, &[4, 1])); 3];
+    let ((has_failed, named), _) = drive(peers, |visitor| visitor.fetch(Wish::Saved, vec![0]), answer);
+    let expected = format!(": epoch 4 with --seal {}.", SealName::of(history()[4].hash()));
+    assert!(has_failed && named.ends_with(&expected), "{named}");
 }
 
 #[test]
@@ -391,7 +401,7 @@ fn a_holder_that_the_first_peers_do_not_name_as_one_is_found() {
 #[test]
 fn with_nothing_saved_the_visitor_says_why() {
     let (epoch, unsaved) = (Epoch(1), saving(&[], honest(1, &[1])));
-    assert_eq!(visit(Wish::Saved, vec![unsaved.clone(); 2]).0, Err(VisitError::TooFewPeers { epoch, peers: 2 }));
+    assert_eq!(visit(Wish::Saved, vec![unsaved.clone(); 2]).0, Err(VisitError::NoneKnown), "two of three cannot know");
     assert_eq!(visit(Wish::Saved, vec![unsaved; 3]).0, Err(VisitError::NoneSavedYet { epoch, every: 10 }));
     assert_eq!(visit(Wish::Saved, vec![script(3, &[1], Conduct::Dead)]).0, Err(VisitError::NoAnswer));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::Visitor;
 use crate::client::download::Download;
-use crate::client::request::{VisitError, Wish};
+use crate::client::request::{Unanchored, VisitError, Wish};
 use crate::types::anchor::{PastFloor, Tier};
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::chain::Chain;
@@ -56,6 +56,14 @@ impl Visitor {
         let stored = self.survey.holdings().flat_map(|(_, it)| it.stored.iter().copied().chain(it.held.map(|it| it.1)));
         let all = stored.chain(self.disk.states.iter().map(|seal| seal.rank()));
         all.filter(|rank| rank.closed > 0 && self.is_allowed(rank)).collect()
+    }
+
+    /// What else the disks in reach are said to have, for one whose wish cannot be met.
+    pub fn unanchored(&self) -> Unanchored {
+        let stored = self.survey.holdings().flat_map(|(_, it)| it.stored.iter().copied());
+        let all = stored.chain(self.disk.states.iter().map(|seal| seal.rank()));
+        let epoch = if let Some(Wish::Epoch(epoch)) = self.wish { Some(epoch) } else { None };
+        Unanchored::near(epoch, all.filter(|rank| !self.is_allowed(rank)))
     }
 
     /// The checkpoint that is wished for, if the wish is for one.
@@ -178,7 +186,11 @@ impl Visitor {
             Wish::Epoch(epoch) if self.download.is_some() || target.is_some() => is_up.then(|| no_lender(epoch)),
             Wish::Epoch(epoch) => self.survey.has_searched_widely().then(|| {
                 let is_kept = anchor.floor.rank.epoch == epoch || anchor.past.iter().any(|past| past.epoch == epoch);
-                if is_kept { no_lender(epoch) } else { VisitError::NotKept { epoch, in_reach: in_reach(epoch) } }
+                if is_kept || !self.survey.is_confirmed() {
+                    no_lender(epoch)
+                } else {
+                    VisitError::NotKept { epoch, in_reach: in_reach(epoch) }
+                }
             }),
             Wish::Seal(name) => {
                 let is_absent = self.download.is_none() && target.is_none() && self.survey.has_searched_widely();
@@ -193,6 +205,7 @@ impl Visitor {
         let peers = self.survey.holdings().map(|(_, holdings)| holdings.peers).fold(answered, u32::max);
         let voters = self.survey.anchors.voters().list().len();
         match peers as usize {
+            _ if !self.survey.is_confirmed() => VisitError::NoneKnown,
             ..HOLDERS_TO_SAVE => VisitError::TooFewPeers { epoch, peers },
             _ if voters < HOLDERS_TO_SAVE => VisitError::TooFewVoters { epoch, voters },
             _ => VisitError::NoneSavedYet { epoch, every: self.charter.checkpoint_every },

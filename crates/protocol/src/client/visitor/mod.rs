@@ -3,6 +3,7 @@
 
 mod amendments;
 mod choice;
+mod keepers;
 mod orders;
 mod warrants;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use self::amendments::Amending;
 pub use self::amendments::Footing;
+use self::keepers::Reserving;
 pub use self::orders::{Basis, Delivery, Draft, Repeat, Stakes};
 pub use self::warrants::{Handover, NoWarrant, Quorum, warrant_for};
 use super::download::Download;
@@ -59,8 +61,9 @@ pub struct Visitor {
     choosing_since: Option<Time>,
     /// The newest anchor when the survey was first complete, and when that was.
     surveyed: Option<(AnchorId, Time)>,
-    /// The order that it is delivering, and since when.
-    order: Option<(Anchor, Time)>,
+    reserving: Option<Reserving>,
+    /// The order that it is delivering, and how many peers must still have its state when the first is given it.
+    order: Option<(Anchor, usize)>,
     /// The warrant that it is delivering.
     warrant: Option<Warrant>,
     amending: Amending,
@@ -82,6 +85,7 @@ impl Visitor {
             lent_at: now,
             choosing_since: None,
             surveyed: None,
+            reserving: None,
             order: None,
             warrant: None,
             amending: Amending::default(),
@@ -175,6 +179,9 @@ impl Visitor {
         let waited = self.survey.now - self.progress_at;
         let is_deserted = self.is_deserted();
         let on_disk = self.disk.states.iter().position(|seal| Some(seal.rank()) == self.target());
+        // If the disk's log is damaged, the order that it lacks may have undone that state.
+        let has_all_orders = self.disk.anchors.last().is_none_or(|it| it.body.id.era <= self.survey.anchors.id().era);
+        let on_disk = on_disk.filter(|_| has_all_orders || matches!(self.wish, Some(Wish::Seal(_))));
         if let Some(at) = on_disk.filter(|_| self.survey.has_settled() || is_deserted) {
             let seal = self.disk.states.remove(at);
             return Some(Ok(self.describe(seal, None)));
@@ -233,6 +240,7 @@ impl Visitor {
                     self.survey.on_catalogue(from, *catalogue)?;
                     self.borrow(from);
                     self.amend(from);
+                    self.ask_to_reserve(from);
                     self.bring_up_to_date(from);
                 }
                 Visit::Loan(seals) => self.on_loan(from, seals)?,
@@ -241,7 +249,9 @@ impl Visitor {
                     ours.for_each(|ours| ours.keep_lenders(|lender| lender != from));
                 }
                 Visit::Head(seal, amendments) => self.on_head(seal, amendments)?,
-                Visit::Inquire { .. } | Visit::AskHead(_) | Visit::Borrow(_) | Visit::Order(..) => {}
+                Visit::Reserved(answer) => self.on_reserved(from, answer),
+                Visit::Inquire { .. } | Visit::AskHead(_) | Visit::Borrow(_) | Visit::Order(..) | Visit::Reserve(_) => {
+                }
             },
             _ => {}
         }

@@ -7,11 +7,10 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::Visitor;
-use super::warrants::successors;
+use super::warrants::{are_enough, signers_and_absent, speak_for_all, successors};
 use crate::client::request::Wish;
-use crate::client::survey::SILENCE;
 use crate::types::anchor::{Anchor, AnchorBody, AnchorId, MAX_SUPERSEDED, Order, Tier, Voter};
-use crate::types::branch::Rank;
+use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::ids::{Epoch, PeerId, SealName};
 use crate::types::seal::Seal;
 use crate::wire::message::Message;
@@ -51,8 +50,8 @@ pub struct Draft {
     pub run_epoch: Epoch,
     /// How many voters there are so far.
     pub voters: usize,
-    /// How many of them make a quorum.
-    pub quorum: usize,
+    /// How many peers should have its state on their disks when it takes force.
+    pub copies: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
     /// What the peers in reach have shown of earlier orders.
@@ -74,6 +73,12 @@ pub struct Stakes {
     pub has_conflict: bool,
     /// Whether so many voters have answered that they can have saved nothing which is unknown here.
     pub is_complete: bool,
+    /// Whether enough voters are there to make anchors, counting those who report to a leader in reach.
+    pub has_quorum: bool,
+    /// Whether the voters who are away could go on without the order, or may have saved what nobody here remembers.
+    pub are_many_away: bool,
+    /// Whether the order would have one voter, or fewer peers are in reach than should have its state.
+    pub lacks_peers: bool,
     /// The voters who have not answered, or have lost their vote files.
     pub silent: Vec<Voter>,
 }
@@ -117,6 +122,11 @@ impl Visitor {
         Basis { run: self.charter.id(), handover: self.survey.anchors.handover_id(), signed_ids }
     }
 
+    /// The most amendments that a peer in reach knows of.
+    pub fn amendments_in_reach(&self) -> usize {
+        self.survey.answers().map(|(_, holdings)| holdings.amendments).max().unwrap_or(0)
+    }
+
     /// The place of the newest anchor in reach.
     pub fn newest(&self) -> AnchorId {
         self.survey.anchors.id()
@@ -136,8 +146,11 @@ impl Visitor {
         };
         let marks = self.survey.holdings().map(|(_, holdings)| holdings.mark);
         let reached = marks.filter(|&mark| mark <= newest.epoch_limit()).fold(seal.epoch, Epoch::max);
-        let voters = successors(log, &Vec::from_iter(self.survey.candidates()));
+        let voters = successors(log, &self.nominees(head.is_none()));
         let voters = Some(voters).filter(|voters| !voters.list().is_empty())?;
+        // Epoch 0 is no checkpoint, and nothing is lost with it.
+        let most = voters.list().len().max(log.voters().list().len());
+        let copies = if seal.epoch == Epoch(0) { 0 } else { most.clamp(2, HOLDERS_TO_SAVE) };
         let order = Order { era: newest.id.era.saturating_add(1), floor, head, reached, voters };
         // Epoch numbers do not show that, as a stale branch skips to the run's.
         let is_lacking = head.is_some() && newest.lacks_lasting(seal);
@@ -147,7 +160,7 @@ impl Visitor {
             overruled: newest.clone(),
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),
-            quorum: log.voters().quorum(),
+            copies,
             is_at_work: self.survey.is_fresh(),
             basis: self.basis(),
             lacks_backed: is_lacking.then_some(newest.lasting.epoch),
@@ -155,6 +168,11 @@ impl Visitor {
         };
         draft.stakes = self.stakes(&draft, seal);
         Some(draft)
+    }
+
+    /// Who may vote under an order. A recovery is the last resort, so it counts only on peers that have answered themselves.
+    fn nominees(&self, is_rollback: bool) -> Vec<Voter> {
+        if is_rollback { self.survey.present() } else { self.survey.candidates().collect() }
     }
 
     /// Whether the wish repeats a rollback. That is known even if the checkpoint is no longer to be had.
@@ -197,12 +215,16 @@ impl Visitor {
             false => !(seal.has_behind_it(*saved) || is_kept(*saved)),
         };
         let claimed = survey.claims().filter(|saved| !self.is_anchored(saved) && is_lost(saved));
+        let (present, is_alone) = (survey.surely_present(), order.voters.iter().any(|it| it.list().len() == 1));
         Stakes {
             given_up: claimed.chain(floor).map(|saved| saved.epoch).max(),
             undoes_rollback,
             has_conflict: survey.has_conflict,
             is_complete: survey.knows_last_floor(),
-            silent: survey.silent_voters(),
+            has_quorum: are_enough(&survey.anchors, &present),
+            are_many_away: !speak_for_all(&survey.anchors, &present),
+            lacks_peers: is_alone || survey.peers_in_reach() < draft.copies,
+            silent: signers_and_absent(&survey.anchors, &self.nominees(order.is_rollback())).1,
         }
     }
 
@@ -211,33 +233,44 @@ impl Visitor {
         self.survey.renew();
     }
 
-    /// Whether the order of a draft would still do what was said of it, once the survey is complete. Its state must be on
-    /// loan, so that it cannot be deleted, and there must have been no other order or warrant, no new anchor, and no news of a
-    /// greater loss.
+    /// Whether the order of a draft would still do what was said of it, by the answers since the last look. Its state must be
+    /// on loan, a quorum of its voters must be there, and there must have been no other order or warrant, no new anchor, and
+    /// no news of a greater loss.
     pub fn still_holds(&self, draft: &Draft) -> Option<bool> {
-        let newest = self.survey.anchors.newest();
-        let lent = self.download.as_ref().filter(|it| it.seal.rank() == draft.state && it.lenders().len() > 0);
-        let (said, is_at_work) = (&draft.stakes, draft.is_at_work && self.survey.is_fresh());
+        let (survey, newest, said) = (&self.survey, self.survey.anchors.newest(), &draft.stakes);
+        let lent = self.download.as_ref().filter(|it| it.seal.rank() == draft.state && self.sure_lenders().count() > 0);
         let is_as_said = |now: Stakes| {
-            // An anchor stays fresh for a while behind a cut, where voters who are silent may be saving more.
-            let quorum = self.survey.anchors.voters().quorum();
-            let has_lost_voters =
-                !draft.order.is_rollback() && now.silent.len() >= quorum && said.silent.len() < draft.quorum;
-            let is_as_sure = (now.is_complete || !said.is_complete || is_at_work) && !has_lost_voters;
-            now.given_up <= said.given_up && now.has_conflict == said.has_conflict && is_as_sure
+            // Voters who are at work have votes open, so they seldom know their last floor.
+            let is_at_work = draft.is_at_work && survey.is_fresh() && now.has_quorum;
+            (now.is_complete || !said.is_complete || is_at_work)
+                && now.given_up <= said.given_up
+                && now.has_conflict == said.has_conflict
+                && now.has_quorum >= said.has_quorum
+                && now.are_many_away <= said.are_many_away
+                && now.lacks_peers <= said.lacks_peers
         };
+        let present = survey.surely_present();
+        let has_voters = draft.order.voters.iter().all(|voters| {
+            voters
+                .list()
+                .iter()
+                .filter(|voter| present.iter().any(|it| (it.peer, it.file) == (voter.peer, voter.file)))
+                .count()
+                >= voters.quorum()
+        });
         // A quorum that was at work goes on making anchors. The organiser was told that a rollback undoes those, but a
         // recovery must not put the floor back.
         let keeps_floor = draft.order.is_rollback() || newest.floor == draft.overruled.floor;
         let is_unchanged = newest.id == draft.overruled.id || draft.is_at_work && keeps_floor;
         let is_same = is_unchanged && self.basis().signed_ids.is_subset(&draft.basis.signed_ids);
-        self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
+        let holds = is_same && has_voters && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal)));
+        (survey.is_complete() && (holds || !is_same || survey.is_renewal_over())).then_some(holds)
     }
 
-    /// Begins to hand a signed order to every peer in reach, which checks it. The state's lenders get it first: once they
-    /// have it, they keep that state for good.
+    /// Begins to put a signed order in force. The state's lenders get it first, and only while that has as many
+    /// [copies](Self::copies) as now. No other peer gets it before one of them has it.
     pub fn deliver(&mut self, order: Anchor) {
-        self.order = Some((order, self.survey.now));
+        self.order = Some((order, self.keepers().min(HOLDERS_TO_SAVE)));
         self.survey.hurry();
     }
 
@@ -261,7 +294,7 @@ impl Visitor {
     /// Gives a peer that has just answered the order if it lacks that. Before there is one, it gives the anchors to a peer
     /// that has no quorum to get them from, which can then say whether its state descends from the floor, and any warrant.
     pub(super) fn bring_up_to_date(&mut self, peer: PeerId) {
-        let Some((order, since)) = &self.order else {
+        let Some((order, copies)) = &self.order else {
             if self.is_for_order() && !self.survey.is_fresh() && self.survey.is_complete() {
                 self.survey.inform(peer);
             }
@@ -271,8 +304,8 @@ impl Visitor {
             return;
         };
         let has_it = |peer| self.survey.holdings().any(|(other, it)| other == peer && it.anchor >= order.body.id);
-        let lenders = || self.download.iter().flat_map(|download| download.lenders());
-        let is_due = lenders().any(|lender| lender == peer || has_it(lender)) || self.survey.now - *since > SILENCE;
+        let is_first = self.sure_lenders().any(|(lender, _)| lender == peer) && self.keepers() >= *copies;
+        let is_due = is_first || self.download.is_none() || self.survey.anchors.id() >= order.body.id;
         if is_due && !has_it(peer) {
             self.survey.send(peer, Message::order(order.clone()));
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::Visitor;
 use crate::types::anchor::{AnchorLog, MAX_SETBACK, Tier, Voter, Voters, Warrant};
 use crate::types::branch::Rank;
+use crate::types::ids::PeerKey;
 use crate::types::time::ms;
 
 /// An anchor that some peer calls fresh is followed by another within this long, if there is a quorum.
@@ -49,6 +50,9 @@ pub enum NoWarrant {
     /// These voters are away or have lost their vote files. If they came back alone they could confirm each other, and
     /// train without what is saved under the warrant.
     ManyAway(Vec<Voter>),
+    /// These voters are away or have lost their vote files. If one of the others is on an old disk, they may have saved
+    /// what nobody here remembers.
+    NoneToSpare(Vec<Voter>),
     /// The peers in reach have two logs.
     TwoLogs,
     /// No peer in reach has a state on which the voters would vote.
@@ -64,9 +68,7 @@ pub fn warrant_for(
     mut states: impl Iterator<Item = (Tier, Rank)>,
     is_forced: bool,
 ) -> Result<Warrant, NoWarrant> {
-    let has_file = |voter: &Voter| present.iter().any(|it| (it.peer, it.file) == (voter.peer, voter.file));
-    let (signers, away): (Vec<Voter>, Vec<Voter>) = log.voters().list().iter().copied().partition(has_file);
-    let signers = Vec::from_iter(signers.iter().map(|voter| voter.peer));
+    let (signers, away) = signers_and_absent(log, present);
     if !log.is_blocking(|peer| signers.contains(peer)) {
         return Err(NoWarrant::TooFew(away));
     }
@@ -76,7 +78,40 @@ pub fn warrant_for(
     if !is_forced && log.could_others_confirm(&signers) {
         return Err(NoWarrant::ManyAway(away));
     }
+    if !is_forced && !have_one_to_spare(log, &signers) {
+        return Err(NoWarrant::NoneToSpare(away));
+    }
     Ok(log.draft_warrant(Warrant::BY_STEWARD, signers, successors(log, present)))
+}
+
+/// The voters who are `present` with their vote files, and the others.
+pub(super) fn signers_and_absent(log: &AnchorLog, present: &[Voter]) -> (Vec<PeerKey>, Vec<Voter>) {
+    let has_file = |voter: &Voter| present.iter().any(|it| (it.peer, it.file) == (voter.peer, voter.file));
+    let (signers, away): (Vec<Voter>, Vec<Voter>) = log.voters().list().iter().copied().partition(has_file);
+    (signers.iter().map(|voter| voter.peer).collect(), away)
+}
+
+/// Whether these voters are blocking without any one of them, whose disk may be a snapshot.
+fn have_one_to_spare(log: &AnchorLog, signers: &[PeerKey]) -> bool {
+    !signers.is_empty() && signers.iter().all(|one| log.is_blocking(|peer| peer != one && signers.contains(peer)))
+}
+
+/// Whether those who are `present` may speak for all the voters: the others can have saved nothing by themselves, and could
+/// not go on by themselves.
+pub(super) fn speak_for_all(log: &AnchorLog, present: &[Voter]) -> bool {
+    let (signers, _) = signers_and_absent(log, present);
+    log.is_quorum(log.voters(), |voter| has_forgotten(present, voter))
+        || have_one_to_spare(log, &signers) && !log.could_others_confirm(&signers)
+}
+
+/// Whether those who are `present` can make anchors, even if they have all just started.
+pub(super) fn are_enough(log: &AnchorLog, present: &[Voter]) -> bool {
+    log.suffice_after_start(|voter| has_forgotten(present, voter))
+}
+
+/// See [`AnchorLog::suffice`].
+fn has_forgotten(present: &[Voter], voter: &Voter) -> Option<bool> {
+    Some(present.iter().find(|it| it.peer == voter.peer)?.file != voter.file)
 }
 
 fn is_usable(log: &AnchorLog, (tier, state): (Tier, Rank)) -> bool {
@@ -94,11 +129,10 @@ impl Visitor {
     /// What has become of the revoked voters, once the peers in reach have been heard.
     pub fn handover(&self) -> Option<Handover> {
         let (survey, voters) = (&self.survey, self.survey.anchors.voters());
-        let is_last = survey.confirmed.is_some_and(|(era, _)| era == survey.anchors.id().era) && !survey.has_conflict;
         match voters.list().len() - survey.revoked_voters() {
             left if left < voters.quorum() => survey.has_searched_widely().then_some(Handover::NeedsWarrant),
             left if left < voters.list().len() => survey.is_complete().then_some(Handover::Pending),
-            voters if is_last => survey.is_complete().then_some(Handover::Done { voters }),
+            voters if survey.is_confirmed() => survey.is_complete().then_some(Handover::Done { voters }),
             _ => survey.has_settled().then_some(Handover::Unconfirmed),
         }
     }
@@ -118,8 +152,7 @@ impl Visitor {
     }
 
     fn are_enough_present(&self) -> bool {
-        let present = self.survey.present();
-        self.survey.anchors.suffice(|voter| Some(present.iter().find(|it| it.peer == voter.peer)?.file != voter.file))
+        are_enough(&self.survey.anchors, &self.survey.present())
     }
 
     fn states(&self) -> impl Iterator<Item = (Tier, Rank)> {
@@ -137,6 +170,15 @@ impl Visitor {
         let is_reading = survey.holdings().any(|(_, holdings)| holdings.is_reading);
         let unread = is_reading.then_some((Tier::HasHead, newest.head));
         warrant_for(&survey.anchors, &survey.present(), self.states().chain(unread), is_forced)
+    }
+
+    /// The unforced warrant that drops revoked voters. It needs no signer to spare if all the others sign, since there is
+    /// nobody left to wait for.
+    pub fn warrant_after_revocation(&self) -> Result<Warrant, NoWarrant> {
+        match self.warrant(false) {
+            Err(NoWarrant::NoneToSpare(away)) if away.len() == self.survey.revoked_voters() => self.warrant(true),
+            other => other,
+        }
     }
 
     /// Begins to hand a signed warrant to every peer in reach.
@@ -158,5 +200,33 @@ impl Visitor {
     pub fn is_warrant_in_effect(&self) -> bool {
         let log = &self.survey.anchors;
         self.warrant.as_ref().is_some_and(|it| it.handover != log.handover()) && log.newest().voters.is_none()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, peer};
+    use crate::types::anchor::{Anchor, Order};
+    use crate::types::charter::Charter;
+    use crate::types::ids::{Epoch, FileId, InvitationId};
+    use crate::types::keys::{FakeSigner, Signer};
+
+    #[test]
+    fn recover_does_not_count_on_the_warrant_of_a_steward_that_may_have_restarted() {
+        let voter =
+            |index: u32| Voter { peer: peer(index).key, file: FileId(1), invitation: InvitationId(index.into()) };
+        let (mut charter, present) = (Charter::clone(&CHARTER), [0, 1].map(voter));
+        charter.clauses.steward = Some(present[0].peer);
+        let mut log = AnchorLog::new(&charter, ORGANISER);
+        let (floor, voters) = (log.newest().floor, Voters::new((0..4).map(voter)));
+        let body = log.newest().overruled(&charter, Order { era: 1, floor, head: None, reached: Epoch(0), voters });
+        log.accept(Anchor::order(body, &[].into(), |digest| FakeSigner(ORGANISER).sign(digest)), VERIFIER).unwrap();
+        for (id, signer, is_enough) in [(Warrant::BY_STEWARD, present[0].peer, false), (2, ORGANISER, true)] {
+            let draft = log.draft_warrant(id, present.map(|it| it.peer), Voters::new(present));
+            let warrant = Warrant { signature: FakeSigner(signer).sign(&draft.digest()), ..draft };
+            assert_eq!(log.add_warrant(warrant, VERIFIER), Ok(true));
+            assert_eq!(are_enough(&log, &present), is_enough);
+        }
     }
 }

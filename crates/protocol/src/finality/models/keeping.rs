@@ -1,4 +1,5 @@
-//! A sound disk deletes a saved checkpoint only once a newer saved one descends from it, or a rollback has undone it.
+//! A sound disk deletes a saved checkpoint only once a newer saved one descends from it, or a rollback has undone it of
+//! whose loss the organiser was told. It deletes none that is reserved for an order which may yet come.
 //!
 //! One holder runs the real [`Checkpoints`] and the real log, and restarts after every step. Mostly it signs no receipt,
 //! and it hears of anchors when it pleases, so it need not know what is saved. The others save, are overruled and go on saving,
@@ -57,7 +58,7 @@ fn log_of(anchors: &[Anchor]) -> AnchorLog {
 
 fn order(log: &AnchorLog, floor: &Seal, is_rollback: bool) -> Anchor {
     let (head, voters) = (Some(floor.rank()).filter(|_| !is_rollback), Voters::new((0..3).map(voter)));
-    let order = Order { era: log.id().era + 1, floor: floor.checkpoint(), head, reached: Epoch(0), voters };
+    let order = Order { era: log.id().era + 1, floor: floor.checkpoint(), head, reached: SEALS[1].epoch, voters };
     let body = log.newest().overruled(&CHARTER, order);
     Anchor { proof: Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash())), body: Arc::new(body) }
 }
@@ -72,6 +73,8 @@ struct State {
     saved: [Option<u64>; 7],
     /// The checkpoints that the holder has signed for.
     signed: [bool; 7],
+    /// The one that it has reserved for an order that never comes.
+    reserved: Option<Name>,
     is_rolled_back: bool,
     /// How many anchors and orders may still be made, and whether the log may still fork.
     left: usize,
@@ -84,6 +87,7 @@ enum Step {
     Store(Name),
     /// The holder precommits an anchor that names this floor, and hears no more of it.
     Sign(Name),
+    Reserve(Name),
     Save(Name),
     /// Voters who have not heard of the order save a checkpoint.
     SaveOverruled(Name),
@@ -109,6 +113,17 @@ enum Rules {
     Signer,
     SealsNameNoEra,
     ReceiptsGoByNoEra,
+    RollbacksUndoAll,
+    /// The real rules if the reservation `lasts`, for a holder that is asked for one.
+    Reserver {
+        lasts: bool,
+    },
+}
+
+impl Rules {
+    fn signs(self) -> bool {
+        matches!(self, Self::Signer | Self::RollbacksUndoAll)
+    }
 }
 
 struct Holder {
@@ -147,13 +162,19 @@ impl Holder {
             if cx.actions.iter().any(|it| matches!(it, Action::Delete(deleted) if *deleted == hash)) {
                 let is_superseded = (0..SEALS.len()).any(|other| state.saved[other].is_some() && is_after(other, name));
                 let is_undone = state.is_rolled_back && is_after(name, 0) && SEALS[name].eras.rollback == 0;
+                // Only a holder that has signed for it is sure to know that it may be saved.
+                let is_undone = is_undone && (SEALS[name].epoch <= SEALS[1].epoch || !state.signed[name]);
                 // No holder can know that an order which has yet to reach it takes up a branch that had lost.
                 let can_know = |era| era <= cx.anchors.id().era || self.rules == Rules::BeforeAnOrderArrives;
                 let is_saved = state.saved[name].is_some_and(can_know);
-                let must_keep = if self.rules == Rules::Signer { state.signed[name] } else { is_saved };
-                state.has_lost |= must_keep && !is_superseded && !is_undone;
+                let must_keep = if self.rules.signs() { state.signed[name] } else { is_saved };
+                state.has_lost |= must_keep && !is_superseded && !is_undone || state.reserved == Some(name);
             } else if let (Rules::OrdersChangeNoRecord, Record::Unnamed { had_quorum, .. }) = (self.rules, old) {
                 state.disk.insert(name, Record::Unnamed { era: cx.anchors.id().era, had_quorum });
+            } else if self.rules == Rules::RollbacksUndoAll && cx.anchors.first().is_rollback() && is_after(name, 0) {
+                state
+                    .disk
+                    .insert(name, if SEALS[name].eras.rollback == 0 { Record::Undone } else { Record::MaybeSaved });
             } else {
                 state.disk.insert(name, checkpoints.records()[&hash]);
             }
@@ -174,6 +195,7 @@ impl Model for Holder {
             disk,
             saved,
             signed: [false; 7],
+            reserved: None,
             is_rolled_back: false,
             left,
             may_fork,
@@ -189,7 +211,9 @@ impl Model for Holder {
             let gets_receipts_in = |era| seal.eras.order <= era || self.rules == Rules::ReceiptsGoByNoEra;
             steps.extend((has_room && is_next(&ours)).then_some(Step::Store(name)));
             let may_sign = state.disk.contains_key(&name) && is_next(&ours) && gets_receipts_in(ours.id().era);
-            steps.extend((self.rules == Rules::Signer && may_sign).then_some(Step::Sign(name)));
+            steps.extend((self.rules.signs() && may_sign).then_some(Step::Sign(name)));
+            let may_reserve = matches!(self.rules, Rules::Reserver { .. }) && state.reserved.is_none();
+            steps.extend((may_reserve && state.disk.contains_key(&name)).then_some(Step::Reserve(name)));
             if state.left > 0 {
                 let is_new = is_next(&theirs) && theirs.saved() != Some(seal.checkpoint());
                 steps.extend((is_new && gets_receipts_in(theirs.id().era)).then_some(Step::Save(name)));
@@ -220,6 +244,12 @@ impl Model for Holder {
                 decide(&mut theirs, body, true);
                 state.anchors.push(theirs.anchor().clone());
                 state.saved[name].get_or_insert(theirs.id().era);
+            }
+            Step::Reserve(name) => {
+                state.reserved = Some(name);
+                if self.rules == (Rules::Reserver { lasts: true }) {
+                    state.disk.insert(name, Record::Reserved { era: 3 });
+                }
             }
             Step::SaveOverruled(name) => state.saved[name] = Some(1),
             Step::Recover(name) => state.anchors.push(order(&theirs, &SEALS[name], false)),
@@ -291,4 +321,16 @@ fn a_holder_keeps_what_it_has_signed_for_though_it_had_no_quorum_and_the_log_for
 fn a_holder_keeps_what_it_has_signed_for_whatever_orders_have_yet_to_reach_it() {
     explore(Holder { rules: Rules::Signer, anchors: 3, may_fork: false, has_quorum: false });
     refute(Holder { rules: Rules::BeforeAnOrderArrives, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
+}
+
+#[test]
+fn a_rollback_must_set_aside_what_was_saved_beyond_the_epoch_that_it_names() {
+    refute(Holder { rules: Rules::RollbacksUndoAll, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
+}
+
+#[test]
+fn a_reservation_keeps_its_checkpoint_only_if_it_outlasts_a_restart() {
+    let holder = |lasts| Holder { rules: Rules::Reserver { lasts }, anchors: 2, may_fork: false, has_quorum: false };
+    explore(holder(true));
+    refute(holder(false), KEPT);
 }

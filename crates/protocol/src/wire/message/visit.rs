@@ -1,6 +1,7 @@
 //! The messages between a visitor, who takes no part in the run, and the peers that it calls on.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
@@ -12,7 +13,7 @@ use crate::types::chain::MAX_SENT;
 use crate::types::charter::{Amendments, Halt};
 use crate::types::ids::{Epoch, PeerKey, RoundId};
 use crate::types::seal::UncheckedSeal;
-use crate::types::time::Millis;
+use crate::types::time::{Millis, ms};
 
 /// See [`Message::Visit`](super::Message::Visit).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -40,6 +41,40 @@ pub enum Visit {
     AskHead(RoundId),
     /// That seal, and the newest amendments that the peer knows of.
     Head(UncheckedSeal, Amendments),
+    /// Asks the peer to keep an order's floor on its disk. That does not put the order in force.
+    Reserve(Box<Reserve>),
+    /// How far that has got. It is sent again whenever it changes.
+    Reserved(Reserved),
+}
+
+/// See [`Visit::Reserve`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reserve {
+    /// The order, which shows that the organiser wants this.
+    pub order: Anchor,
+    /// The seal of its floor.
+    pub seal: UncheckedSeal,
+    /// Whether the sender serves the state. If not it is a visitor, and the peer passes the request on to the holders.
+    pub is_from_holder: bool,
+}
+
+impl Reserve {
+    /// The first [`VERSION`](crate::VERSION) that knows this request.
+    pub(crate) const VERSION: u32 = 3001;
+    /// It is repeated this often, for as long as the answer matters.
+    pub(crate) const ASK_EVERY: Duration = ms(5000);
+}
+
+/// See [`Visit::Reserved`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reserved {
+    /// The order's.
+    pub era: u64,
+    /// Those who have the state synced and verified, and delete it for nothing but this order or a later one.
+    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
+    pub keepers: Vec<PeerKey>,
+    /// Whether another copy is on its way.
+    pub is_copying: bool,
 }
 
 /// See [`Visit::Borrow`].
@@ -105,4 +140,11 @@ pub struct Holdings {
     /// The voters who report to it as their leader, and have their vote files. Most voters cannot be dialled.
     #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
     pub reporters: Vec<PeerKey>,
+}
+
+impl Holdings {
+    /// Whether it has a state, on its disk or in memory.
+    pub(crate) fn has(&self, state: Rank) -> bool {
+        self.held.is_some_and(|(_, held)| held == state) || self.stored.contains(&state)
+    }
 }

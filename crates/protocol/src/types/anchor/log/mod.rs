@@ -72,6 +72,8 @@ pub struct AnchorLog {
     saved: Option<Checkpoint>,
     /// What the newest anchor said when the last order came.
     overruled: Option<Arc<AnchorBody>>,
+    /// See [`Self::was_order_partial`].
+    was_order_partial: bool,
     /// The orders and warrants of other logs that it has been shown since its start.
     rivals: Vec<Anchor>,
     amendments: Amendments,
@@ -98,6 +100,7 @@ impl AnchorLog {
             made_at: None,
             saved: None,
             overruled: None,
+            was_order_partial: false,
             rivals: Vec::new(),
             amendments: Amendments::default(),
         }
@@ -277,6 +280,8 @@ impl AnchorLog {
 
     fn push(&mut self, anchor: Anchor) {
         if anchor.body.is_order() {
+            let is_named = |peer: &PeerKey| anchor.body.voters.iter().any(|voters| voters.get(peer).is_some());
+            self.was_order_partial = !self.is_blocking(is_named);
             self.handovers.clear();
             self.forget_rivals_superseded_by(&anchor);
             (self.has_gap, self.shortcut) = (false, None);

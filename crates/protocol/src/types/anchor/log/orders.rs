@@ -69,6 +69,11 @@ impl AnchorLog {
         self.by_organiser().next_back()
     }
 
+    /// Whether the last order left out so many of the voters that they could have gone on saving without word of it.
+    pub(crate) fn was_order_partial(&self) -> bool {
+        self.was_order_partial
+    }
+
     /// The ids of all the orders and warrants that it knows the organiser to have signed.
     pub fn signed_ids(&self) -> BTreeSet<u64> {
         let unused = self.warrants.iter().map(|warrant| warrant.id).filter(|&id| id != Warrant::BY_STEWARD);

@@ -1,0 +1,212 @@
+//! A rollback from its draft to its effect, among peers of which only two can be dialled.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Anchor, Delivery, Draft, FakeSigner, Message, Peer, Rank, Signer, Visitor, Wish};
+
+use crate::RECOVERY;
+use crate::histories::Paced;
+use crate::known_issues::wait;
+use crate::swarm::{Letter, ORGANISER, Swarm};
+use crate::visitors::{DIALABLE, arrive, run_charter, until};
+use crate::warrants::{STALE, cut_off};
+
+const VOTERS: usize = 5;
+/// The peer whose identity the visitor borrows.
+const SEAT: usize = VOTERS;
+
+fn saved(peer: &Peer) -> Rank {
+    peer.anchors().saved().map(|saved| saved.rank).unwrap_or_default()
+}
+
+/// Whether these peers all come to know of a saved checkpoint that is so many updates beyond the first one's tip.
+fn saves(swarm: &mut Swarm, peers: &[usize], more: u64) -> bool {
+    let goal = swarm.peer(peers[0]).snapshot().tip.closed + more;
+    swarm.run(RECOVERY, |swarm| peers.iter().all(|&index| saved(swarm.peer(index)).closed > goal), |_, _| {})
+}
+
+fn settled(history_bytes: u64) -> Swarm {
+    let swarm = Swarm::of(0, run_charter(), VOTERS + 1, |_| Box::new(Paced(Duration::from_millis(500))));
+    let mut swarm = swarm.with_history(history_bytes);
+    (DIALABLE..=SEAT).for_each(|index| swarm.hide(index));
+    assert!(saves(&mut swarm, &[0], 4));
+    swarm.freeze(SEAT, 100 * RECOVERY);
+    wait(&mut swarm, STALE);
+    assert_eq!(swarm.peer(0).anchors().voters().list().len(), VOTERS);
+    swarm
+}
+
+/// Drafts a rollback to the saved checkpoint, and signs it.
+fn drafted(swarm: &mut Swarm) -> (Visitor, Draft, Anchor) {
+    let mut visitor = arrive(swarm, SEAT);
+    visitor.verify(Wish::Saved);
+    until(swarm, SEAT, &mut visitor, Visitor::outcome).unwrap();
+    let draft = visitor.draft().unwrap();
+    let order = Anchor::order(draft.order.clone(), &[].into(), |digest| FakeSigner(ORGANISER).sign(digest));
+    (visitor, draft, order)
+}
+
+/// Lets the run go on while the visitor waits for the organiser.
+fn prompt(swarm: &mut Swarm, visitor: &mut Visitor) {
+    let mut ticks = 0..300;
+    until(swarm, SEAT, visitor, |_| ticks.next().is_none().then_some(()));
+}
+
+fn still_holds(swarm: &mut Swarm, visitor: &mut Visitor, draft: &Draft) -> bool {
+    visitor.look_again();
+    until(swarm, SEAT, visitor, |visitor| visitor.still_holds(draft))
+}
+
+fn reserve(swarm: &mut Swarm, visitor: &mut Visitor, order: &Anchor) -> usize {
+    visitor.reserve(order);
+    until(swarm, SEAT, visitor, |visitor| visitor.copies())
+}
+
+fn holders(swarm: &mut Swarm, state: Rank) -> usize {
+    (0..VOTERS).filter(|&index| swarm.disk(index).states.contains_key(&state.seal)).count()
+}
+
+fn give(swarm: &mut Swarm, order: &Anchor) {
+    swarm.inject(Letter { from: SEAT, to: 0, message: Message::order(order.clone()), payload: None });
+}
+
+fn saves_after_rollback(swarm: &mut Swarm) -> bool {
+    swarm.run(RECOVERY, |swarm| (0..VOTERS).all(|index| saved(swarm.peer(index)).rollback > 0), |_, _| {})
+}
+
+#[test]
+fn a_rollback_names_the_voters_who_cannot_be_dialled_and_has_them_copy_its_checkpoint_first() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    assert_eq!(draft.order.voters.as_ref().unwrap().list().len(), VOTERS);
+    assert!(!draft.stakes.are_many_away && !draft.stakes.lacks_peers);
+    prompt(swarm, &mut visitor);
+    assert_eq!(holders(swarm, draft.state), DIALABLE, "only the loans keep it");
+
+    assert!(reserve(swarm, &mut visitor, &order) >= 3 && holders(swarm, draft.state) >= 3);
+    assert!(swarm.peers().all(|peer| peer.anchors().id().era == 0));
+    assert!(still_holds(swarm, &mut visitor, &draft));
+    visitor.deliver(order);
+    until(swarm, SEAT, &mut visitor, |visitor| visitor.delivery().filter(|it| *it == Delivery::InEffect));
+    assert!(saves_after_rollback(swarm));
+}
+
+#[test]
+fn a_reserved_checkpoint_outlasts_the_visit_and_a_blackout_and_is_let_go_after_its_order() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    reserve(swarm, &mut visitor, &order);
+    (0..VOTERS).for_each(|index| swarm.reboot(index));
+    wait(swarm, 4 * STALE);
+    assert!(saved(swarm.peer(0)).closed > draft.state.closed + 20);
+    assert!(holders(swarm, draft.state) >= 3);
+
+    give(swarm, &order);
+    assert!(saves_after_rollback(swarm) && saves(swarm, &[0, 1, 2, 3, 4], 8));
+    assert_eq!(holders(swarm, draft.state), 0);
+}
+
+#[test]
+fn an_order_is_given_to_nobody_once_its_checkpoint_is_gone() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    visitor.deliver(order);
+    wait(swarm, STALE);
+    assert_eq!(holders(swarm, draft.state), 0, "the loans have run out");
+    prompt(swarm, &mut visitor);
+    assert!(swarm.peers().all(|peer| peer.anchors().id().era == 0));
+}
+
+#[test]
+fn a_file_that_is_lost_while_it_is_on_loan_is_no_copy() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    prompt(swarm, &mut visitor);
+    (0..VOTERS).for_each(|index| _ = swarm.disk(index).states.remove(&draft.state.seal));
+    assert_eq!(reserve(swarm, &mut visitor, &order), 0);
+}
+
+#[test]
+fn a_draft_does_not_hold_on_silence_nor_once_its_voters_have_gone() {
+    for gone in [0..VOTERS, DIALABLE..VOTERS] {
+        let swarm = &mut settled(0);
+        let (mut visitor, draft, _) = drafted(swarm);
+        gone.clone().for_each(|index| swarm.freeze(index, RECOVERY));
+        wait(swarm, Duration::from_millis(200));
+        assert!(!still_holds(swarm, &mut visitor, &draft), "{gone:?}");
+    }
+}
+
+#[test]
+fn a_draft_does_not_hold_once_its_voters_have_been_replaced() {
+    let swarm = &mut settled(u64::MAX);
+    let (mut visitor, draft, _) = drafted(swarm);
+    for index in [3, 4] {
+        swarm.freeze(index, 100 * RECOVERY);
+        prompt(swarm, &mut visitor);
+    }
+    assert!(
+        swarm.peer(0).snapshot().assurance.has_quorum,
+        "three are a quorum of the new list, and not of the draft's"
+    );
+    assert!(!still_holds(swarm, &mut visitor, &draft));
+}
+
+#[test]
+fn what_a_quorum_saves_without_word_of_a_rollback_is_set_aside() {
+    let swarm = &mut settled(0);
+    cut_off(swarm, &[0, SEAT]);
+    (1..VOTERS).for_each(|index| swarm.freeze(index, 2 * STALE));
+    // The one that is left runs ahead, so the others' epochs are all below those that the organiser is told of.
+    swarm.set_trainer(0, Paced(Duration::from_millis(10)));
+    wait(swarm, STALE);
+    let (_, draft, order) = drafted(swarm);
+    assert!(draft.stakes.are_many_away && draft.stakes.lacks_peers);
+    give(swarm, &order);
+    assert!(saves(swarm, &[1, 2, 3, 4], 4));
+    assert!(saved(swarm.peer(1)).epoch < order.body.reached);
+    assert_set_aside(swarm);
+}
+
+#[test]
+fn what_is_saved_while_a_rollback_is_on_its_way_is_set_aside() {
+    let swarm = &mut settled(0);
+    let (mut visitor, _, order) = drafted(swarm);
+    prompt(swarm, &mut visitor);
+    give(swarm, &order);
+    assert_set_aside(swarm);
+}
+
+/// Lets the order spread, and checks that three disks keep the last checkpoint that was saved without it.
+fn assert_set_aside(swarm: &mut Swarm) {
+    swarm.tamper = Box::new(Some);
+    assert!(saves_after_rollback(swarm) && saves(swarm, &[0, 1, 2, 3, 4], 8));
+    let undone = crate::warrants::anchors(swarm).filter(|anchor| anchor.saves() && anchor.body.id.era == 0);
+    let last = undone.last().unwrap().body.floor.rank;
+    assert!(holders(swarm, last) >= 3);
+}
+
+#[test]
+fn disks_that_are_full_after_a_rollback_make_room() {
+    let swarm = &mut settled(u64::MAX);
+    let (_, _, order) = drafted(swarm);
+    (0..VOTERS).for_each(|index| swarm.set_trainer(index, Paced(STALE)));
+    wait(swarm, Duration::from_secs(3));
+    give(swarm, &order);
+    wait(swarm, Duration::from_secs(10));
+    for index in 0..VOTERS {
+        swarm.disk(index).room = Some(swarm.disk(index).states.len());
+        swarm.set_trainer(index, Paced(Duration::from_millis(500)));
+    }
+    assert!(saves_after_rollback(swarm));
+}
+
+#[test]
+fn no_recent_checkpoint_is_deleted_while_there_is_room_for_it() {
+    let swarm = &mut settled(u64::MAX);
+    assert!(saves(swarm, &[0], 40));
+    let saved = crate::warrants::anchors(swarm).filter(|anchor| anchor.saves());
+    for floor in Vec::from_iter(saved.map(|anchor| anchor.body.floor.rank)) {
+        assert!(holders(swarm, floor) >= 3, "epoch {}", floor.epoch);
+    }
+}
