@@ -37,7 +37,7 @@ impl Resumed {
     /// Checks what each folder gives offline, starts the voters, and checks that they still have the saved checkpoint.
     fn start(name: &str, voters: [&'static str; 3], saved_steps: u64) -> Self {
         let run = Run::describe(RECIPE);
-        let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored/5a969e5").join(name).join(".");
+        let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(name).join(".");
         assert!(Command::new("cp").arg("-R").arg(stored).arg(run.path("")).status().unwrap().success());
         run.succeed("claim --dir office");
         let mut helpers = Vec::<Helper>::new();
@@ -82,12 +82,12 @@ impl Resumed {
 
 #[test]
 fn a_stored_run_that_was_stopped_in_good_order_goes_on() {
-    Resumed::start("plain", ["first", "ada", "ben"], 4).train(5);
+    Resumed::start("5a969e5/plain", ["first", "ada", "ben"], 4).train(5);
 }
 
 #[test]
 fn a_stored_run_with_an_open_lock_decides_the_locked_handover_and_goes_on() {
-    let resumed = Resumed::start("locked", ["first", "ada", "ben"], 4);
+    let resumed = Resumed::start("5a969e5/locked", ["first", "ada", "ben"], 4);
     resumed.train(5);
     // The fourth voter never comes back, so only the lock can have seated it.
     let handovers = read_votes(&resumed.run.path("ben")).unwrap().1;
@@ -96,13 +96,27 @@ fn a_stored_run_with_an_open_lock_decides_the_locked_handover_and_goes_on() {
 
 #[test]
 fn a_stored_run_that_was_recovered_goes_on_and_takes_a_new_order() {
-    let resumed = Resumed::start("recovered", ["first", "ada", "cleo"], 6);
+    let resumed = Resumed::start("5a969e5/recovered", ["first", "ada", "cleo"], 6);
     resumed.roll_back(&resumed.train(7));
 }
 
 #[test]
 fn a_stored_run_that_was_rolled_back_goes_on_without_the_undone_steps_and_takes_a_new_order() {
-    let resumed = Resumed::start("rolled-back", ["first", "ada", "ben"], 4);
+    let resumed = Resumed::start("5a969e5/rolled-back", ["first", "ada", "ben"], 4);
     assert_eq!(export(&resumed.run, "--dir ben --offline"), 4);
     resumed.roll_back(&resumed.train(4));
+}
+
+#[test]
+fn a_stored_run_with_amendments_keeps_them_and_goes_on() {
+    let resumed = Resumed::start("31daad28/amended", ["first", "ada", "ben"], 4);
+    let newest = resumed.train(5).seals().pop().unwrap();
+    assert_eq!(newest.charter().target.0, 12);
+    assert!(resumed.run.succeed("amend --dir office").contains("epoch 1000"));
+}
+
+#[test]
+fn a_stored_run_with_a_steward_that_was_amended_and_rolled_back_goes_on_and_takes_a_new_order() {
+    let resumed = Resumed::start("31daad28/rolled-back", ["first", "ada", "ben"], 4);
+    resumed.roll_back(&resumed.train(5));
 }
