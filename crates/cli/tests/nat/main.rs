@@ -74,6 +74,47 @@ fn a_peer_trains_with_a_dialable_housemate_though_their_router_turns_no_call_rou
     swarm.train_together();
 }
 
+/// The only dialable peer is in a home. Two trainers there can reach nobody else, and call it at its inside addresses.
+fn train_beside_the_only_dialable_peer(is_address_given: bool) {
+    let Some(mut swarm) = Swarm::found_to_go_on_alone() else { return };
+    let (mut home, mut elsewhere) = (swarm.home(Nat::PortPreserving), swarm.home(Nat::PortPreserving));
+    let (server, laptop, far) = (home.host().unwrap(), home.host().unwrap(), elsewhere.host().unwrap());
+    let door = Some(at(&home.outside));
+    home.forward(PORT, &server).unwrap();
+    swarm.join("server", &server, Way { public_address: door.filter(|_| is_address_given), ..Way::default() }, door);
+    swarm.join("far", &far, Way::default(), None);
+    swarm.train_together();
+    swarm.leave("founder");
+    let loopback = Some(SocketAddr::from(([127, 0, 0, 1], PORT)));
+    swarm.join("laptop", &laptop, Way { also_knows: Some(at(&server)), ..Way::default() }, None);
+    swarm.join("same-machine", &server, Way { port: PORT + 1, also_knows: loopback, ..Way::default() }, None);
+    swarm.train_together();
+    let remembered = swarm.remembered_by("far");
+    assert!(!remembered.contains("192.168.") && !remembered.contains("127."), "{remembered}");
+}
+
+#[test]
+fn housemates_of_the_only_dialable_peer_announce_no_private_address() {
+    train_beside_the_only_dialable_peer(false);
+}
+
+#[test]
+fn housemates_neither_announce_a_private_address_nor_refute_a_given_public_one() {
+    train_beside_the_only_dialable_peer(true);
+}
+
+#[test]
+fn a_given_address_is_in_the_roster_only_while_calls_to_it_get_through() {
+    let Some(mut swarm) = Swarm::found() else { return };
+    let mut home = swarm.home(Nat::PortPreserving);
+    let (desktop, door) = (home.host().unwrap(), Some(at(&home.outside)));
+    swarm.join("desktop", &desktop, Way { public_address: door, ..Way::default() }, None);
+    swarm.train_together();
+    home.forward(PORT, &desktop).unwrap();
+    swarm.expect_address("desktop", door);
+    swarm.train_together();
+}
+
 #[test]
 fn peers_go_on_when_their_routers_forget_and_give_up_an_address_that_no_longer_works() {
     let Some(mut swarm) = Swarm::found() else { return };
@@ -90,7 +131,7 @@ fn peers_go_on_when_their_routers_forget_and_give_up_an_address_that_no_longer_w
         swarm.train_together();
     }
     homes[2].reset().unwrap();
-    swarm.expect_undialable("forwarded");
+    swarm.expect_address("forwarded", None);
     swarm.train_together();
 }
 

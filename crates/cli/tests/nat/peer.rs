@@ -31,6 +31,7 @@ pub struct Orders {
     pub folder: PathBuf,
     pub port: u16,
     pub also_knows: Option<SocketAddr>,
+    pub public_address: Option<SocketAddr>,
 }
 
 /// One line of its output.
@@ -96,11 +97,12 @@ impl Gradient for Sum {
 #[ignore = "the other tests run this, as their peers"]
 fn process() {
     let Ok(orders) = std::env::var(ORDERS) else { return };
-    let Orders { invitation, folder, port, also_knows } = serde_json::from_str(&orders).unwrap();
+    let Orders { invitation, folder, port, also_knows, public_address } = serde_json::from_str(&orders).unwrap();
     tracing_subscriber::fmt().with_max_level(LevelFilter::INFO).with_writer(io::stderr).init();
     let config = Config {
         listen: (Ipv4Addr::UNSPECIFIED, port).into(),
         bootstrap: also_knows.into_iter().collect(),
+        public_address,
         upnp: true,
         ..Config::new(folder, Some(invitation.parse().unwrap()))
     };

@@ -39,11 +39,13 @@ pub struct Way {
     pub upnp: bool,
     /// An address besides the invitation's.
     pub also_knows: Option<SocketAddr>,
+    /// Where its user says that it can be dialled.
+    pub public_address: Option<SocketAddr>,
 }
 
 impl Default for Way {
     fn default() -> Self {
-        Self { port: PORT, upnp: false, also_knows: None }
+        Self { port: PORT, upnp: false, also_knows: None, public_address: None }
     }
 }
 
@@ -128,11 +130,14 @@ impl Swarm {
     /// Starts a peer that trains. It is not told `address`: that is what it should find out.
     pub fn join(&mut self, name: &'static str, host: &Host, way: Way, address: Option<SocketAddr>) {
         let invitation = self.as_organiser(&["invite", name, "--dir", "run"]);
-        let orders = Orders { invitation, folder: name.into(), port: way.port, also_knows: way.also_knows };
+        let Way { port, also_knows, public_address, .. } = way;
+        let orders = Orders { invitation, folder: name.into(), port, also_knows, public_address };
         let mut command = host.command(std::env::current_exe().unwrap());
         command.args(ARGUMENTS).env(ORDERS, serde_json::to_string(&orders).unwrap());
         command.env(UPNP_SWITCH, if way.upnp { "1" } else { "0" });
         self.start(name, name, command, true, address);
+        // A given address may stand in rosters until it has been tested.
+        self.true_addresses.extend(public_address.map(|given| (self.peers[name].key, given)));
     }
 
     /// Runs `swarmstep join` as a volunteer would, who has set nothing but a port.
@@ -174,8 +179,8 @@ impl Swarm {
         assert!(peer.process.wait().unwrap().success(), "{name} did not leave cleanly");
     }
 
-    pub fn expect_undialable(&mut self, name: &str) {
-        self.peers.get_mut(name).unwrap().address = None;
+    pub fn expect_address(&mut self, name: &str, address: Option<SocketAddr>) {
+        self.peers.get_mut(name).unwrap().address = address;
     }
 
     pub fn remembered_by(&self, name: &str) -> String {

@@ -4,7 +4,7 @@ use swarmstep_lab::netns::{Nat, Router};
 
 use crate::swarm::{PORT, Swarm, Way, at};
 
-const UPNP: Way = Way { upnp: true, port: PORT, also_knows: None };
+const UPNP: Way = Way { upnp: true, port: PORT, also_knows: None, public_address: None };
 
 #[test]
 fn each_peer_in_a_house_has_a_port_opened_unless_forbidden_and_closes_it_on_leaving() {

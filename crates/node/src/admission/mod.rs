@@ -226,6 +226,11 @@ impl Admission {
         self.version.store(door::versions(oldest.max(version), newest), Relaxed);
     }
 
+    /// Whether every peer that is let in speaks this version.
+    pub(crate) fn requires(&self, version: u32) -> bool {
+        *door::range_of(self.version()).start() >= version
+    }
+
     /// The version that members speak, if none has been met that speaks this peer's.
     pub(crate) fn only_other_version(&self) -> Option<u32> {
         let state = self.state();

@@ -123,6 +123,8 @@ pub(super) enum Whereabouts {
         key: PeerKey,
         address: SocketAddr,
     },
+    /// Asks the receiver to dial the address that the sender's user has given. It needs version 3001.
+    CallAt(SocketAddr),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ mod dials;
 pub(crate) mod evaluations;
 mod event;
 mod frame;
+mod given_address;
 mod handshakes;
 mod housemates;
 mod intake;
@@ -112,6 +113,8 @@ pub(crate) struct Network {
     shortcuts: Shortcuts,
     /// The address that the protocol and the other peers were last told.
     announced: Option<SocketAddr>,
+    /// Whether that is a given address at which nobody had got through.
+    is_unproved: bool,
     shared: link::Shared,
     reports: mpsc::Receiver<(ConnectionId, Report)>,
     seconds: Interval,
@@ -146,6 +149,7 @@ impl Network {
             port_mapping: None,
             shortcuts: Shortcuts::default(),
             announced: None,
+            is_unproved: false,
             shared: link::Shared { reports: sender, counters: settings.counters, max_chunk_values, allowances },
             reports,
             seconds,

@@ -7,18 +7,24 @@ use std::net::{IpAddr, SocketAddr};
 
 use swarmstep_protocol::Scope;
 
-const FIRST_WAIT_SECONDS: u32 = 2;
+use super::given_address::GivenAddress;
+
+pub(super) const FIRST_WAIT_SECONDS: u32 = 2;
 const LONGEST_WAIT_SECONDS: u32 = 300;
 /// An address that nobody has dialled for this long is tested again: routers restart, and forget what they forwarded.
 pub(super) const PROOF_LASTS_SECONDS: u32 = 20;
 /// An address that once worked is given up only after so many call backs have failed, since the fault may be a helper's.
-const FAILURES_TO_GIVE_UP: u32 = 2;
+pub(super) const FAILURES_TO_GIVE_UP: u32 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
+    /// Where it has been dialled.
     address: Option<SocketAddr>,
-    /// Whether the address was configured, and so is never doubted.
-    given: bool,
+    /// This takes the place of `address`, unless it is withdrawn.
+    pub given: Option<GivenAddress>,
+    has_declined: bool,
+    /// How far the widest address of any member that it has met carries. Others come from there, and cannot use a narrower one.
+    swarm_scope: Option<Scope>,
     /// Where this peer's own calls seem to come from, to the farthest of those that it has dialled.
     seen_as: Option<IpAddr>,
     /// Whether a call back to `seen_as` is still wanted.
@@ -31,26 +37,53 @@ pub(super) struct Reach {
 
 impl Reach {
     pub(super) fn new(given: Option<SocketAddr>) -> Self {
-        Self { address: given, given: given.is_some(), ..Self::default() }
+        Self { given: given.map(GivenAddress::new), ..Self::default() }
     }
 
     /// For one that does not want to be dialled, and so never finds out whether it could be.
     pub(super) fn declined() -> Self {
-        Self { given: true, ..Self::default() }
+        Self { has_declined: true, ..Self::default() }
     }
 
+    /// What it announces.
     pub(super) fn address(&self) -> Option<SocketAddr> {
-        self.address
+        self.standing_given().or(self.address).filter(|address| self.carries_far_enough(address.ip()))
     }
 
     /// The address, unless it was configured.
     pub(super) fn found(&self) -> Option<SocketAddr> {
-        self.address.filter(|_| !self.given)
+        self.address().filter(|_| self.standing_given().is_none())
+    }
+
+    fn standing_given(&self) -> Option<SocketAddr> {
+        let stands = |given: &&GivenAddress| !given.is_withdrawn() && self.carries_far_enough(given.address.ip());
+        self.given.as_ref().filter(stands).map(|given| given.address)
+    }
+
+    fn carries_far_enough(&self, ip: IpAddr) -> bool {
+        Some(Scope::of(ip)) >= self.swarm_scope
+    }
+
+    /// Whether it announces a given address at which nobody has ever got through.
+    pub(super) fn is_unproved(&self) -> bool {
+        self.standing_given().is_some() && self.given.as_ref().is_some_and(|given| !given.has_worked)
     }
 
     /// Whether it has yet to find out for the first time if it can be dialled where it is now.
     pub(super) fn is_untested(&self) -> bool {
-        !self.given && self.address.is_none() && self.failures == 0
+        let is_worth_testing = !self.has_declined && self.seen_as.is_none_or(|ip| self.carries_far_enough(ip));
+        is_worth_testing && self.standing_given().or(self.address).is_none() && self.failures == 0
+    }
+
+    /// A member says that it can be dialled at `address`.
+    pub(super) fn member_is_at(&mut self, address: Option<SocketAddr>) {
+        self.swarm_scope = self.swarm_scope.max(address.map(|address| Scope::of(address.ip())));
+    }
+
+    /// Takes this for what is known, and counts attempts and failures from zero.
+    fn settle(&mut self, address: Option<SocketAddr>, seen_as: Option<IpAddr>, in_doubt: bool) {
+        let Self { given, has_declined, swarm_scope, .. } = std::mem::take(self);
+        *self = Self { address, given, has_declined, swarm_scope, seen_as, in_doubt, ..Self::default() };
     }
 
     /// Whether it is known from farther away than at `ip`, or as far by IPv4, which more peers can dial than IPv6.
@@ -62,31 +95,34 @@ impl Reach {
 
     /// Somebody that this peer dialled sees the call coming from `ip`.
     pub(super) fn seen_as(&mut self, ip: IpAddr) {
-        if self.given || self.has_better_than(ip) || self.seen_as == Some(ip) {
+        if self.has_declined || self.has_better_than(ip) || self.seen_as == Some(ip) {
             return;
         }
         let address = self.address.filter(|address| Scope::of(address.ip()) >= Scope::of(ip));
         let in_doubt = address.is_none_or(|address| address.ip() != ip && Scope::of(address.ip()) == Scope::of(ip));
-        *self = Self { address, seen_as: Some(ip), in_doubt, ..Self::default() };
+        self.settle(address, Some(ip), in_doubt);
     }
 
     /// Somebody has got through at `address`.
     pub(super) fn dialled_at(&mut self, address: SocketAddr) {
-        if self.given || self.has_better_than(address.ip()) {
+        if let Some(given) = &mut self.given {
+            given.dialled_at(address);
+        }
+        if self.has_declined || self.has_better_than(address.ip()) {
             return;
         }
         let answers_doubt = self.in_doubt && self.seen_as == Some(address.ip());
         let is_no_worse = |old: SocketAddr| old == address || Scope::of(old.ip()) < Scope::of(address.ip());
         if answers_doubt || self.address.is_none_or(is_no_worse) {
             let seen_as = self.seen_as.map(|ip| if ip.is_ipv6() && address.is_ipv4() { address.ip() } else { ip });
-            *self = Self { address: Some(address), seen_as, ..Self::default() };
+            self.settle(Some(address), seen_as, false);
         }
     }
 
     /// This peer has seen for itself that its address leads here no more, and that `address` does.
     pub(super) fn moved_to(&mut self, address: SocketAddr) {
         let seen_as = self.seen_as.filter(|ip| *ip == address.ip());
-        *self = Self { address: Some(address), seen_as, ..Self::default() };
+        self.settle(Some(address), seen_as, false);
     }
 
     pub(super) fn call_back_failed(&mut self) {
@@ -102,13 +138,14 @@ impl Reach {
         // An address that was proved from farther away than any helper is cannot be tested.
         let testable = |ip| self.address.is_none_or(|address| Scope::of(address.ip()) <= Scope::of(ip));
         if self.seen_as.is_some_and(testable) {
-            *self = Self { address: self.address, seen_as: self.seen_as, in_doubt: true, ..Self::default() };
+            self.settle(self.address, self.seen_as, true);
         }
     }
 
     /// If it is time to ask for a call back: the address by which the helper must know this peer.
     pub(super) fn wants_call_back(&self) -> Option<IpAddr> {
-        self.seen_as.filter(|_| self.in_doubt && self.wait_seconds == 0)
+        let is_due = self.in_doubt && self.wait_seconds == 0 && self.standing_given().is_none();
+        self.seen_as.filter(|ip| is_due && self.carries_far_enough(*ip))
     }
 
     /// Notes that a call back is being asked for, and says how many were before it.
@@ -121,6 +158,9 @@ impl Reach {
     }
 
     pub(super) fn pass_second(&mut self) {
+        if let Some(given) = &mut self.given {
+            given.pass_second();
+        }
         self.wait_seconds = self.wait_seconds.saturating_sub(1);
         self.proof_age_seconds = self.proof_age_seconds.saturating_add(1);
         if !self.in_doubt && self.proof_age_seconds >= PROOF_LASTS_SECONDS {
@@ -188,6 +228,20 @@ mod tests {
             reach.dialled_at(at(home));
             assert_eq!(reach.address(), Some(at(home)));
             reach.seen_as(at("192.0.2.1:9").ip());
+            assert_eq!(reach.address(), None);
+        }
+    }
+
+    #[test]
+    fn a_home_address_is_dropped_as_soon_as_a_member_has_a_public_one() {
+        let home = at("192.168.0.7:4001");
+        for given in [None, Some(home)] {
+            let mut reach = Reach::new(given);
+            reach.dialled_at(home);
+            reach.member_is_at(Some(at("192.168.0.2:4001")));
+            assert_eq!(reach.address(), Some(home));
+            reach.member_is_at(Some(at("192.0.2.1:4001")));
+            reach.dialled_at(home);
             assert_eq!(reach.address(), None);
         }
     }

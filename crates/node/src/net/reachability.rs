@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::Scope;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::frame::{Signal, Whereabouts};
 use super::link::Link;
@@ -15,8 +15,11 @@ use super::{NetEvent, Network, housemates, routing};
 impl Network {
     /// This peer's address, if it is of any use to somebody at `remote`.
     pub(super) fn address_for(&self, remote: SocketAddr) -> Option<SocketAddr> {
-        self.announced
-            .filter(|address| Scope::of(address.ip()) == Scope::World || Scope::of(remote.ip()) < Scope::World)
+        self.announced.filter(|address| match (Scope::of(address.ip()), Scope::of(remote.ip())) {
+            // A housemate gives its own address up for a wider one, so it is not told of one that may be a mistake.
+            (own, theirs) if own > theirs => !self.is_unproved,
+            (own, theirs) => own == Scope::World || theirs < Scope::World,
+        })
     }
 
     /// The port at which calls from outside would come in.
@@ -49,14 +52,19 @@ impl Network {
     /// Announces any change in where this peer can be dialled, and asks for a call back if one is due.
     pub(super) fn review_reach(&mut self) {
         let address = self.reach.address();
-        if std::mem::replace(&mut self.announced, address) != address {
-            debug!(?address, "reachable");
-            routing::serve(&mut self.swarm.behaviour_mut().kademlia, address.is_some());
+        let is_unproved = self.reach.is_unproved();
+        let has_moved = std::mem::replace(&mut self.announced, address) != address;
+        if std::mem::replace(&mut self.is_unproved, is_unproved) != is_unproved || has_moved {
             for (link, remote) in self.sessions.links.iter().map(|(id, link)| (*id, link.remote)).collect::<Vec<_>>() {
                 self.tell(link, Whereabouts::Address(self.address_for(remote)));
             }
+        }
+        if has_moved {
+            debug!(?address, "reachable");
+            routing::serve(&mut self.swarm.behaviour_mut().kademlia, address.is_some());
             self.sessions.events.push_back(NetEvent::Reachable(address));
         }
+        self.test_given_address();
         if let Some(ip) = self.reach.wants_call_back() {
             // A housemate's call may be turned round by the router, and so would prove nothing.
             let is_outside = |link: &Link| link.remote.ip() != ip || Scope::of(ip) < Scope::World;
@@ -72,6 +80,23 @@ impl Network {
         }
     }
 
+    fn test_given_address(&mut self) {
+        let Some(given) = self.reach.given.as_mut().filter(|_| self.admission.requires(3001)) else { return };
+        let can_help = |link: &Link| link.hello.is_some() && given.wants_call_from(link.remote);
+        let helpers: Vec<_> = self.sessions.links.iter().rev().filter(|(_, link)| can_help(link)).collect();
+        if !helpers.is_empty() {
+            let (helper, address) = (*helpers[given.ask() as usize % helpers.len()].0, given.address);
+            self.tell(helper, Whereabouts::CallAt(address));
+        }
+    }
+
+    fn call_back(&mut self, caller: ConnectionId, address: SocketAddr) {
+        match self.dial_even_own(address) {
+            Some(dial) => dial.caller = Some(caller),
+            None => self.tell(caller, Whereabouts::CallBackFailed),
+        }
+    }
+
     pub(super) fn on_whereabouts(&mut self, id: ConnectionId, word: Whereabouts) {
         let Some(Link { hello: Some(hello), remote, libp2p_peer, .. }) = self.sessions.links.get_mut(&id) else {
             return;
@@ -79,7 +104,9 @@ impl Network {
         match word {
             Whereabouts::Address(address) => {
                 hello.address = address;
+                self.reach.member_is_at(address);
                 self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
+                self.review_reach();
                 self.introduce_housemates(id);
             }
             Whereabouts::CallBack(named) => {
@@ -88,12 +115,27 @@ impl Network {
                     && self.announced.is_some_and(|own| own.ip() == hello.seen.ip())
                     && Scope::of(named.ip().to_canonical()) == Scope::World;
                 let address = if is_believed { named } else { SocketAddr::new(remote.ip(), named.port()) };
-                match self.dial_even_own(address) {
-                    Some(dial) => dial.caller = Some(id),
-                    None => self.tell(id, Whereabouts::CallBackFailed),
+                self.call_back(id, address);
+            }
+            Whereabouts::CallAt(address) => {
+                // One at a time, and nobody from farther away can have a machine in this peer's own network dialled.
+                let caller_scope = Scope::of(remote.ip()).max(Scope::of(hello.seen.ip()));
+                let least_scope = self.announced.map_or(caller_scope, |own| caller_scope.max(Scope::of(own.ip())));
+                if Scope::of(address.ip().to_canonical()) >= least_scope
+                    && self.dials.values().all(|dial| dial.caller != Some(id))
+                {
+                    self.call_back(id, address);
                 }
             }
             Whereabouts::CallBackFailed => {
+                if let Some(given) = &mut self.reach.given
+                    && given.call_failed()
+                {
+                    let address = given.address;
+                    warn!(
+                        "others cannot dial the public address {address}, so it is not used: check it, and the router's forward"
+                    );
+                }
                 self.reach.call_back_failed();
                 self.review_reach();
             }

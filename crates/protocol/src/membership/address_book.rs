@@ -50,12 +50,16 @@ pub(crate) struct AddressBook {
     /// Where a greeting was last answered. It may be an address from the invitation, which has no age.
     /// Until one has been answered it is the first that the peer started with.
     answered: Option<SocketAddr>,
+    /// The narrowest scope of an address that it started with or was answered at. A narrower address is in another's home.
+    nearest: Scope,
 }
 
 impl AddressBook {
     pub fn new(now: Time, salt: u64, first: &[SocketAddr]) -> Self {
         let (pages, by_age, edition) = Default::default();
-        let mut book = Self { pages, by_age, edition, salt, patrolled: (0, now), answered: first.first().copied() };
+        let nearest = first.iter().map(|address| Scope::of(address.ip())).min().unwrap_or(Scope::Machine);
+        let answered = first.first().copied();
+        let mut book = Self { pages, by_age, edition, salt, patrolled: (0, now), answered, nearest };
         first.iter().take(MAX_ADDRESSES * 2 / 3).for_each(|&address| book.enter(None, address, None));
         book
     }
@@ -69,6 +73,9 @@ impl AddressBook {
     }
 
     fn enter(&mut self, seen: Option<Time>, address: SocketAddr, peer: Option<PeerId>) {
+        if Scope::of(address.ip()) < self.nearest {
+            return;
+        }
         let page = self.pages.entry(address).or_insert_with(|| {
             self.edition.0 += 1;
             let place = Hash::of_value("patrol", &(self.salt, address)).prefix() as u32;
@@ -133,6 +140,7 @@ impl AddressBook {
 
     /// Adds a contact that has just answered a greeting.
     pub fn add_met(&mut self, now: Time, contact: Contact) {
+        self.nearest = contact.address.map_or(self.nearest, |address| self.nearest.min(Scope::of(address.ip())));
         self.add_contact(now, contact);
         self.answered = contact.address.or(self.answered);
     }

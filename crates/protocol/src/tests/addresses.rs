@@ -7,13 +7,14 @@ use std::sync::Arc;
 use swarmstep_tensor::Hash;
 
 use crate::fixtures::{context, info, peer, roster};
+use crate::membership::address_book::AddressBook;
 use crate::membership::lobby::Lobby;
 use crate::runtime::context::Context;
 use crate::types::plan::Plan;
 use crate::types::roster::Roster;
 use crate::types::time::ms;
 use crate::wire::message::MAX_UNTESTED;
-use crate::{Action, Epoch, Message, PeerId};
+use crate::{Action, Contact, Epoch, Message, PeerId, Time};
 
 fn plan(size: u32) -> Arc<Plan> {
     Arc::new(Plan::new(Hash::default(), size, roster(size)))
@@ -164,4 +165,16 @@ fn a_crowd_of_untested_addresses_does_not_fill_the_book() {
     share(&mut lobby, &mut cx, &plan);
     (10..200).for_each(|index| lobby.on_untested(&mut cx, peer(index), address(index)));
     assert_eq!(written(&mut lobby, &mut cx, &plan).len(), MAX_UNTESTED);
+}
+
+#[test]
+fn a_peer_on_the_internet_keeps_no_private_address_until_it_is_answered_at_one() {
+    let [world, home, mate] = ["192.0.2.1:1", "192.168.1.2:1", "192.168.1.3:1"].map(|it| it.parse().unwrap());
+    let mut book = AddressBook::new(Time::default(), 0, &[world]);
+    book.add(Time::default(), mate, None);
+    assert!(!book.may_try(Time::default(), mate, ms(0)));
+    assert_eq!(Vec::from_iter(book.newest(9)), [world]);
+    book.add_met(Time::default(), Contact { id: peer(1), address: Some(home) });
+    book.add(Time::default(), mate, None);
+    assert_eq!(book.len(), 3);
 }
