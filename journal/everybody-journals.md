@@ -60,3 +60,8 @@ A step of over 21 MB would pass the limit at 220. Twelve real peers at 150 MB ea
 - Runs with AdamW and updates of over 32 MB have only the holders' journals, and a power cut there still costs downloads.
 - A checkpoint is copied only by the peers that renew their bases at it: nearly all at one in 100 epochs, and few or none at one in 10.
 - Holders have no limit on wear. It depends on the checkpoint interval.
+
+## A new holder downloaded what it had
+
+A peer that is no holder stores a checkpoint only as its journal's base. If a blackout then made it a holder, it "lacked" that checkpoint, and fetched it. It now reads the base, checks its hash, and stores it as a checkpoint,
+by the path that serves a checkpoint to others. Only a base that is damaged or cannot be read is fetched. Renaming the file would save one write, but needs a new kind of disk job.

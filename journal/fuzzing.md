@@ -376,6 +376,69 @@ Considered and not built: sending a higher mark on at once only narrows the race
 
 What is left: the mark of a guest, or of a running peer whose cut has only just healed, is on no card. It still takes a few heartbeats, as [WRONG 6](bugs/wrong-06-answers-before-catching-up.md#what-is-left) says.
 
+## Three seeds that amendments left untraced
+
+They failed at 1f264f75, and pass on later code by chance. So we built that commit again, traced them there, and applied each fix there. All three then passed.
+
+### A lower epoch: seed 1000000000568
+
+A peer closed epoch 7 by itself behind a cut, and was wiped, as was the only other peer that had got beyond 6. The swarm came together at 6. An overdue amendment made it skip to 7, and
+the wiped peer told 6 some 50 ms after that seal, and 7 just after. Another peer had taken the skip a few milliseconds sooner. The checker took that one for a peer that had known of epoch 7 for 62 s.
+
+So the peer did tell 6 after 7, but that is [WRONG 6's limit](bugs/wrong-06-answers-before-catching-up.md#what-is-left): nobody knew of the old 7. The checker was wrong, and now asks since when the other has had the number.
+Seeds 1000000100082, 20000000100064 and 20000000100164 failed with the same words at 31daad28, and pass with that change. We read the records of the first two, and the cause is the same.
+
+We had guessed at a race like that of the marks in the roster. Holding a first answer until a due skip is sealed would have passed these seeds, and removed nothing: any seal can come in that instant.
+
+### A wait for a newer state: seeds 1000000000352 and 1000000000313
+
+We had guessed that the checker was some milliseconds early. It was right. It only seemed early since it compares at lines, and the record had none during the wait.
+
+| seed | cause | fix | gain on that seed |
+| --- | --- | --- | --- |
+| 352 | A disk had been full, and stayed in doubt for a minute after it had room. A swarm that lacks the head waits for such a disk, as it may have more | Before a peer's first answer, a state that is written ends the doubt, and a round at rest is begun again for that | First answers at 63.9 s, for 120.9 |
+| 313 | One side of a cut had skipped to epoch 7, and lost to a branch at epoch 3 with one more update. The swarm waited for a state of epoch 7, which it had | A mark is flagged too if its peer has had that state, and has left it for a better branch | None in time, as voters were away too. The peers now say that |
+
+Each has a unit test in `storage/tests.rs`. Only seed 352 has tried the new round. For 352 we did not drop the doubt of every peer that has just started: a full disk would then stay a holder while the swarm waits.
+
+## Every family, with the excuses counted
+
+We aimed at 50,000 new seeds on the final protocol, and **played 525** there. A seed costs 2.9 CPU seconds, and the machine was overloaded. The simulator's costs were changed after e41b91c9.
+
+Batches of 25 came in turn from 200,000, 2e6, 3e8, 1e9, 7e9, 7.5e9, 1e12, 1.5e12 and 2e13, plus 100,000, 200,000 and 300,000 for the three columns. Half were plain, a quarter had `--one-state`,
+an eighth `--wrong-steps`, and an eighth all five kinds of disk fault. Only whole batches are counted, which favours small swarms.
+
+| | 31daad28 | f3e34c2a with the fixes above | e41b91c9 |
+| --- | --- | --- | --- |
+| seeds | 2,225 | 925 | 525 |
+| failed | 6 | 1 | 0 |
+| needed `recover` | 301 (13.5%) | 121 (13.1%) | 70 (13.3%) |
+| needed a forced order | 217 (9.8%) | 94 (10.2%) | 53 (10.1%) |
+| needed an excuse | not counted | 335 (36.2%) | 186 (35.4%) |
+| `no_quorum` | 509 (22.9%) | 221 (23.9%) | 120 (22.9%) |
+| `blackouts_minute` | 206 (9.3%) | 80 (8.6%) | 48 (9.1%) |
+| `no_state` | 82 (3.7%) | 26 (2.8%) | 23 (4.4%) |
+| `given_up_by_order` | 74 (3.3%) | 25 (2.7%) | 22 (4.2%) |
+| `no_address` | 64 (2.9%) | 40 (4.3%) | 16 (3.0%) |
+| `epoch_forgotten` | 40 (1.8%) | 25 (2.7%) | 18 (3.4%) |
+| `cannot_mark` | 38 (1.7%) | 15 (1.6%) | 7 (1.3%) |
+| `voters_away` | 31 (1.4%) | 17 (1.8%) | 7 (1.3%) |
+| `blackout_loss` | 25 (1.1%) | 2 (0.2%) | 3 (0.6%) |
+| `voters_not_replaced` | 12 (0.5%) | 3 (0.3%) | 1 (0.2%) |
+| `newcomer_shut_out` | 6 (0.3%) | 5 (0.5%) | 0 |
+| `forked` | 4 (0.2%) | 2 (0.2%) | 0 |
+| `confirmed_unaware` | 1 (0.0%) | 0 | 0 |
+| `voters_restarted` | 1 (0.0%) | 0 | 0 |
+
+**Neither the excuses nor the recoveries have become fewer.** We made no change that aimed at them. The two largest excuses are waits that the design orders: for a quorum that the storm has taken, and the minute after a blackout.
+
+| seeds that failed | cause | now |
+| --- | --- | --- |
+| 1000000100082, 20000000100064, 20000000100164 | [The checker](#a-lower-epoch-seed-1000000000568) | mended |
+| 1000000100022 | The checker blamed a peer that took a skip from 4 to 7 some 20 ms after another | The rule is changed, and has a test. The seed was not played again |
+| 7000100049, 1500000100080 | [LATE 54](bugs/late-54-three-untraced-waits.md) | open |
+| 1000200078 | Three peers were on snapshots, in a run of four voters, and the log forked. That is beyond what four bear. The run ended with no order from the lab's organiser | a limit |
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

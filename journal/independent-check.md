@@ -638,3 +638,100 @@ Of Muon's exact step, the coded one has 0.73 with `1bit+`, 0.66 with `1of4+`, an
 **`amend` leaves out a value that is in force already,** as its source shows. So a value that is named for a later epoch does not come back there if another amendment changes it sooner. The difference that it shows is true.
 
 **Not tried:** several groups, real NATs, a power cut that loses unsynced writes, journals under AdamW, an offline key, `export --follow`, and most of `after-fixes`.
+
+## From 31daad28 to e41b91c9
+
+On 2027-01-08 and 09, by a model that wrote none of the product. The builds were optimised development builds, and storms lasted 90 s.
+**No run lost a save or a confirmed amendment, lowered an epoch, or had a wrong update.** WRONG 9 still shows.
+
+### Before the last changes
+
+Three cases ran at a time, about half of them under Muon.
+
+| build, seeds, load | held | failed |
+| --- | --- | --- |
+| 31daad28, 11001 to 11003, 40 to 96 | 67 of 71 | `home-storm` (WRONG 9), `two-old-disks-of-four` (HANG 4), `shifts-with-a-warrant` (LIMIT 11, 65 s), `starved` (not backed in time) |
+| 48d883a0, those and 11201, 115 to 196 | 9 of 12 | `dense-storm` (WRONG 9), `amended-storm` and `storm` (not backed in time) |
+
+*Not backed in time* means that a client in a calm told nothing as backed for over 3 s. In each of the five such records that were read, a `step()` had lasted 2.3 to 3.1 s, and the client's next answer was
+backed. That points to a starved machine, but does not prove it. The rule was not changed, and these runs count as failed.
+
+`idle-turnover` and `paused-and-ended` trained for under a quarter of their time, as they are meant to. Twelve more runs never began, since the checker gave `lean` to a build that lacked it. One play of `mixed-releases` had the same build on both sides.
+Those thirteen are not counted. The first count of faults took a polite leaving at its end, and did not warn of a case that got stuck before any fault. Both are mended.
+
+### The last check
+
+**It is incomplete.** It began on bb79556a, and went on with e41b91c9 once the last changes to QUIC, eviction and punching had landed. **Of the runs on bb79556a 6 of 18 held, and on e41b91c9 37 of 45.**
+They had 105,173 answers, 583 saved checkpoints and 4,708 updates. Muon had the codec `lean`.
+
+The load was 100 to 300 on 32 cores, and at first twelve cases together got 1.4 cores. Then the check had priority for six minutes, in which most of the runs that held were played.
+`punched-storm` and `sleeper-and-last-update` were played again then, on another seed, to tell starvation from a fault. Both plays are listed. The earlier build in `mixed-releases` was 31daad28.
+
+| build | case | seed | optimizer | trained | faults in that time | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| bb79556a | `amended-blackouts` | 12002 | SGD | 55% | 51 of 51 | **failed.** LIMIT 11: after an emptied disk, first answers came within 71 s |
+| bb79556a | `amended-recovery` | 12002 | Muon | 50% | 17 of 17 | held |
+| bb79556a | `blackout-unsaved` | 12001 | SGD | 51% | 5 of 5 | **failed.** Starved: it did not reach an epoch that it needs in 180 s, so it missed its purpose |
+| bb79556a | `disks-fill-in-turn` | 12002 | SGD | 100% | 6 of 6 | held |
+| bb79556a | `first-peer-restored` | 12002 | Muon | 85% | 1 of 1 | **failed.** Not backed in time |
+| bb79556a | `first-peer-restored-in-blackout` | 12001 | SGD | 60% | 16 of 16 | held |
+| bb79556a | `first-peer-restored-late` | 12002 | SGD | 100% | 0 of 0 | **failed.** Starved: it did not reach an epoch that it needs in 180 s, so it missed its purpose |
+| bb79556a | `flapping` | 12001 | SGD | 88% | 8 of 13 | **failed.** Not backed in time |
+| bb79556a | `full-disks` | 12001 | Muon | 88% | 30 of 32 | **failed.** Not backed in time |
+| bb79556a | `generations` | 12001 | Muon | 48% | 15 of 15 | **failed.** Not backed in time |
+| bb79556a | `idle-turnover` | 12002 | Muon | 24% | 1 of 19 | held, but tested little |
+| bb79556a | `many-musters` | 12002 | Muon | 44% | 26 of 27 | held |
+| bb79556a | `paused-and-ended` | 12001 | Muon | 27% | 4 of 20 | held |
+| bb79556a | `shifts-with-a-warrant` | 12001 | Muon | 18% | 24 of 50 | **failed.** LIMIT 11: first answers came within 75 s |
+| bb79556a | `sleeper-and-last-update` | 12002 | Muon | 33% | 31 of 31 | **failed.** First answers came 81 s into the calm, with the epoch that was to be lost. Probably starved, but not traced |
+| bb79556a | `turnover` | 12001 | SGD | 71% | 8 of 8 | **failed.** Not backed in time, and no save in one calm |
+| bb79556a | `turnover-of-one-invitation` | 12002 | Muon | 50% | 3 of 5 | **failed.** Not backed in time |
+| bb79556a | `two-old-disks-of-four` | 12001 | Muon | 30% | 9 of 9 | **failed.** HANG 4 |
+| e41b91c9 | `amended-rollback` | 12001 | SGD | 93% | 2 of 2 | **failed.** The rig. It chose checkpoint 15 from the disks, and `export` then rightly said that none in reach kept it. Only the peer that was cut off still had it. No rollback was played |
+| e41b91c9 | `amended-storm` | 12002 | SGD | 89% | 19 of 25 | held |
+| e41b91c9 | `blackouts` | 12001 | Muon | 62% | 72 of 72 | held |
+| e41b91c9 | `crowd` | 12001 | SGD | 100% | 0 of 0 | **failed.** Starved: it did not reach an epoch that it needs in 180 s, so it missed its purpose |
+| e41b91c9 | `dense-storm` | 12001 | Muon | 93% | 11 of 11 | held |
+| e41b91c9 | `early-quitter` | 12002 | SGD | 100% | 1 of 1 | held |
+| e41b91c9 | `edited-mark` | 12002 | SGD | 98% | 1 of 1 | held |
+| e41b91c9 | `exports-in-a-storm` | 12002 | SGD | 94% | 4 of 4 | held |
+| e41b91c9 | `fixed-seed` | 12002 | SGD | 100% | 0 of 0 | held |
+| e41b91c9 | `followed-export` | 12001 | Muon | 89% | 14 of 16 | **failed.** Not backed in time |
+| e41b91c9 | `fork-holds-up-the-quorum` | 12001 | Muon | 34% | 17 of 17 | held |
+| e41b91c9 | `fourth-invitation-visits` | 12001 | SGD | 100% | 2 of 2 | held |
+| e41b91c9 | `home-storm` | 12001 | Muon | 72% | 12 of 33 | held |
+| e41b91c9 | `idle-quorum` | 12001 | SGD | 96% | 1 of 1 | held |
+| e41b91c9 | `lone-holder` | 12002 | SGD | 53% | 13 of 13 | held |
+| e41b91c9 | `long-uploads` | 12001 | SGD | 100% | 0 of 0 | **failed.** Starved: it did not reach an epoch that it needs in 180 s, so it missed its purpose |
+| e41b91c9 | `lora` | 12002 | SGD | 100% | 0 of 0 | held |
+| e41b91c9 | `mixed-releases` | 12001 | SGD | 93% | 32 of 33 | **failed.** Not backed in time |
+| e41b91c9 | `most-disks-old-together` | 12001 | Muon | 61% | 33 of 33 | held |
+| e41b91c9 | `nights-storm` | 12002 | SGD | 98% | 10 of 10 | held |
+| e41b91c9 | `once-full-voter-stays` | 12001 | Muon | 88% | 7 of 7 | held |
+| e41b91c9 | `one-peer` | 12002 | SGD | 94% | 3 of 3 | held |
+| e41b91c9 | `over-the-limit` | 12002 | Muon | 100% | 0 of 0 | held |
+| e41b91c9 | `owners-storm` | 12002 | Muon | 92% | 22 of 22 | held |
+| e41b91c9 | `partition` | 12002 | SGD | 98% | 9 of 9 | held |
+| e41b91c9 | `power-cuts` | 12001 | Muon | 66% | 31 of 31 | **failed.** LIMIT 11, after the emptied disk. The check for needless downloads held |
+| e41b91c9 | `punched-storm` | 12002 | SGD | 100% | 0 of 0 | **failed.** Starved: it did not reach an epoch that it needs in 180 s, so it missed its purpose |
+| e41b91c9 | `punched-storm` | 12003 | Muon | 67% | 14 of 14 | **failed.** WRONG 9, after a pause of 0.09 s. Holes were used |
+| e41b91c9 | `punched-storm` | 12004 | SGD | 100% | 13 of 13 | held |
+| e41b91c9 | `recover` | 12001 | SGD | 37% | 24 of 24 | held |
+| e41b91c9 | `recovered-by-warrant` | 12002 | Muon | 63% | 24 of 24 | held |
+| e41b91c9 | `rollback` | 12001 | Muon | 90% | 28 of 28 | held |
+| e41b91c9 | `short-passes` | 12001 | SGD | 82% | 20 of 20 | held |
+| e41b91c9 | `sleeper-and-last-update` | 12004 | Muon | 41% | 31 of 31 | held |
+| e41b91c9 | `sleeper-since-the-checkpoint` | 12001 | SGD | 81% | 23 of 23 | held |
+| e41b91c9 | `slow-storm` | 12002 | Muon | 100% | 13 of 13 | held |
+| e41b91c9 | `storm` | 12002 | SGD | 37% | 42 of 60 | held |
+| e41b91c9 | `stutter` | 12002 | SGD | 92% | 80 of 88 | held |
+| e41b91c9 | `three-of-one-invitation-stay` | 12001 | Muon | 99% | 2 of 2 | held |
+| e41b91c9 | `two-organiser-folders` | 12002 | Muon | 88% | 2 of 2 | held |
+| e41b91c9 | `two-peers` | 12002 | Muon | 75% | 6 of 6 | held |
+| e41b91c9 | `two-shifts` | 12001 | Muon | 80% | 12 of 12 | held |
+| e41b91c9 | `udp-blocked` | 12001 | SGD | 80% | 18 of 20 | held |
+| e41b91c9 | `walk-through` | 12001 | Muon | 100% | 1 of 1 | held |
+| e41b91c9 | `weights-and-clipping` | 12001 | SGD | 99% | 2 of 2 | held |
+
+**Not played in the last check: 51 of 111 cases.** These 15 were not played on any of the four builds: `heavy`, `large`, `stragglers`, `first-peer-wiped`, `most-disks-old`, `one-old-disk-of-three`, `one-empty-disk-of-three`, `old-disk-behind-a-cut`, `named-peer-gone`, `steward-restored-after-bedtime`, `steward-restored-after-a-warrant`, `revoked-down-to-two`, `torch-nan-batches`, `amended-owners`, `rolling-upgrade`.
+The others were played only before the last changes: `holders-last`, `loners`, `old-disks-first`, `dwindling`, `damaged-disks`, `nan-batches`, `crowd-churn`, `revolving`, `starved`, `moving-storm`, `alone-storm`, `early-storm`, `small-storm`, `full-holders`, `blinks`, `thin-lines`, `short-cuts`, `deciders-cut-off`, `naps`, `export-behind-a-cut`, `bad-pairs`, `many-bad-pairs`, `blackout-of-two`, `recovered-too-soon`, `crash-loop`, `one-bad-pair`, `small-packets-only`, `sleeper`, `half-leave`, `fourth-invitation-and-restarts`, `first-peer-twice`, `few-disks-old`, `fork-recovered`, `steward-cut-off`, `bedtime`, `torch-storm`.

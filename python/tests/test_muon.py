@@ -85,7 +85,8 @@ def test_three_peers_learn_through_coded_steps_and_stay_bit_identical_when_the_o
 
     await_epochs_with(living)
     keys = [seal["owners"] for seal in first.said("seal") if seal["owners"]][-1]
-    [owner] = (volunteer for volunteer in living if volunteer["key"] in keys)
+    # The first peer keeps all the shards, unless it has stalled for a moment and they have been dealt out again.
+    owner = next(volunteer for volunteer in living if volunteer["key"] in keys)
     owner.process.kill()
     living.remove(owner)
     at_the_kill = living[0].said("epoch")[-1]

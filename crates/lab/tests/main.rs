@@ -34,4 +34,5 @@ mod sole_server;
 mod succession;
 mod two_histories;
 mod unanchored;
+mod uneven;
 mod wrong_steps;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
-use swarmstep_node::disk::read_votes;
+use swarmstep_node::disk::{read_charter, read_votes};
 
 use crate::program::eventually;
 use crate::run::{Helper, RECIPE, Run, weights_after};
@@ -111,7 +111,8 @@ fn a_stored_run_that_was_rolled_back_goes_on_without_the_undone_steps_and_takes_
 fn a_stored_run_with_amendments_keeps_them_and_goes_on() {
     let resumed = Resumed::start("31daad28/amended", ["first", "ada", "ben"], 4);
     let newest = resumed.train(5).seals().pop().unwrap();
-    assert_eq!(newest.charter().target.0, 12);
+    let charter = read_charter(&resumed.run.path("office")).unwrap().unwrap();
+    assert_eq!(newest.charter(&charter.into()).target.0, 12);
     assert!(resumed.run.succeed("amend --dir office").contains("epoch 1000"));
 }
 

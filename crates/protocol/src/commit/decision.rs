@@ -175,8 +175,11 @@ fn is_gathered(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
 pub(crate) fn is_outdated(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
     let others = || plan.roster.0.iter().map(|member| member.info.contact.id).filter(|&id| id != cx.me.id);
     let has_changed = |info: &PeerInfo| {
-        plan.info_of(&info.contact.id.key)
-            .is_none_or(|it| it.started != info.started || it.contact.address != info.contact.address)
+        plan.info_of(&info.contact.id.key).is_none_or(|it| {
+            it.started != info.started
+                || it.contact.address != info.contact.address
+                || it.disk_failed && !info.disk_failed
+        })
     };
     leader.age(cx) > YOUNG
         && is_gathered(cx, leader, plan)

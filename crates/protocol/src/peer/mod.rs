@@ -322,7 +322,8 @@ impl Peer {
         let cx = &self.cx;
         let mark = self.replica.mark.epoch();
         let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { self.anchoring.working_file(cx) };
-        let started = Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark), file };
+        let started =
+            Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark, self.replica.tip()), file };
         PeerInfo {
             contact: cx.me,
             uplink: self.uplink.promised(cx),

@@ -87,7 +87,7 @@ pub(crate) struct Checkpoints {
     records: Records,
     loading: Option<(JobId, Rank)>,
     journal: Journal,
-    /// The seal with the highest epoch of those that were on the disk at the start.
+    /// The seal with the highest epoch of those that were on the disk at the start, or that it held before its first answer.
     last_found: Option<Seal>,
     resume: Resume,
     copies: Copies,
@@ -130,9 +130,10 @@ impl Checkpoints {
         Self { resume: Resume::new(!stored.is_empty()), stored, journal, last_found, history_bytes, ..Self::default() }
     }
 
-    /// Whether its disk showed at the start that it had reached this epoch on a branch that lacks the anchored head.
-    pub fn reached_off_branch(&self, cx: &Context, epoch: Epoch) -> bool {
-        self.last_found.as_ref().is_some_and(|seal| seal.epoch == epoch && cx.anchors.lacks_head(seal))
+    /// Whether it has found this epoch on a branch that lacks the anchored head, or has lost to `tip`'s.
+    pub fn reached_off_branch(&self, cx: &Context, epoch: Epoch, tip: &Seal) -> bool {
+        let is_beaten = |seal| tip.epoch < epoch && cx.anchors.merit(seal) < cx.anchors.merit(tip);
+        self.last_found.as_ref().is_some_and(|it| it.epoch == epoch && (cx.anchors.lacks_head(it) || is_beaten(it)))
     }
 
     pub fn is_writing(&self) -> bool {
@@ -255,6 +256,9 @@ impl Checkpoints {
         self.wear.was_full |= replica.mark.has_failed();
         if let Some(held) = replica.held().filter(|held| held.seal.epoch.0 > 0 && !self.is_reading()) {
             let is_new = self.attended.replace(held.seal.hash()) != Some(held.seal.hash());
+            if !replica.has_announced() && self.last_found.as_ref().is_none_or(|it| it.epoch < held.seal.epoch) {
+                self.last_found = Some(held.seal.clone());
+            }
             if is_new && held.seal.is_checkpoint() {
                 self.last_due = Some(held.seal.clone());
             }
@@ -393,6 +397,10 @@ impl Checkpoints {
         }
         stored.condition = Condition::Verified;
         self.checks.on_written(rank);
+        // A swarm at rest waits for a disk that is in doubt, as if it might have more to show.
+        if !replica.has_announced() && self.disk_failed_at == self.copies.unwritable_at {
+            (self.disk_failed_at, self.copies.unwritable_at) = (None, None);
+        }
         if stored.checkpoint {
             cx.note(Note::Stored { epoch: rank.epoch, state: stored.seal.state_root() });
         }

@@ -151,6 +151,11 @@ impl Checkpoints {
         !self.stored.get(&rank).is_some_and(|stored| stored.checkpoint) || self.checks.retry_of(rank).has_failed()
     }
 
+    /// Whether it has stored that state for its own sake, as a journal's base or when it left, and so needs no donor.
+    fn has_own_copy(&self, rank: Rank) -> bool {
+        self.stored.contains_key(&rank) && !self.checks.retry_of(rank).has_failed()
+    }
+
     /// Whether it is a holder or a spare that lacks a checkpoint, and has a chance of storing it.
     fn needs(&self, cx: &Context, tip: &Seal, name: &Checkpoint) -> bool {
         let has_begun = self.copies.fetching.get(&name.rank).is_some_and(|fetch| fetch.donor.is_some());
@@ -285,7 +290,8 @@ impl Checkpoints {
     }
 
     fn fetch_from(&mut self, cx: &mut Context, exchange: &mut Exchange, donor: PeerId, rank: Rank) {
-        let Some(fetch) = self.copies.fetching.get_mut(&rank) else { return };
+        let needs_donor = !self.has_own_copy(rank);
+        let Some(fetch) = self.copies.fetching.get_mut(&rank).filter(|_| needs_donor) else { return };
         let (root, arrived) = (fetch.seal.state_root(), fetch.paused.take().unwrap_or_default());
         exchange.want_state(cx, &fetch.seal, true);
         exchange.seed(cx, root, (0..).zip(&arrived).filter_map(|(index, chunk)| Some((index, chunk.as_ref()?))));
@@ -313,6 +319,9 @@ impl Checkpoints {
             if let Some(state) = exchange.whole(root).filter(|_| is_true && !self.is_writing()) {
                 self.store(cx, &fetch.seal, state, true);
                 continue;
+            }
+            if fetch.paused.is_some() && self.has_own_copy(rank) && is_true && !self.is_writing() {
+                self.copies.passing.entry(rank).or_default();
             }
             if fetch.paused.is_none() {
                 exchange.want_state(cx, &fetch.seal, true);

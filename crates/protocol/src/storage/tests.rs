@@ -1,7 +1,9 @@
 //! What a holder signs for, keeps, deletes, and goes on from.
 
 use super::*;
-use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, after_rollback, chunks, closing, context, peer, roster, sealed};
+use crate::fixtures::{
+    CHARTER, ORGANISER, VERIFIER, after_rollback, chunks, closing, context, peer, roster, sealed, skipping,
+};
 use crate::replica::high_water_mark::Mark;
 use crate::types::anchor::{Anchor, Cast, Certificate, Order, Phase, Proof, Voter};
 use crate::types::ids::{FileId, InvitationId};
@@ -445,6 +447,58 @@ fn a_holder_replays_its_journal_up_to_the_first_update_that_is_missing_or_damage
     assert_eq!(resumed_epoch(&[3, 4, 5, 6], None), 6);
     assert_eq!(resumed_epoch(&[3, 5, 6], None), 3);
     assert_eq!(resumed_epoch(&[3, 4, 5, 6], Some(5)), 4);
+}
+
+#[test]
+fn a_new_holder_makes_the_checkpoint_from_its_journals_base_and_downloads_it_only_if_that_is_damaged() {
+    let seals = history(12);
+    for (on_disk, is_sound) in [(10.0, true), (-1.0, false)] {
+        let (mut cx, mut exchange, tip) = (anchored(&[&seals[10]], 3), Exchange::default(), &seals[12]);
+        let mut checkpoints = holding([&seals[10]], 0);
+        checkpoints.stored.values_mut().for_each(|base| base.checkpoint = false);
+        let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
+        let mut downloads = false;
+        for _ in 0..3 {
+            checkpoints.on_copy(&mut cx, tip, &mut exchange, peer(1), seals[10].clone());
+            checkpoints.advance(&mut cx, &replica, tip.plan(), None, &mut exchange);
+            let root = seals[10].state_root();
+            downloads |= exchange.arrived(root).iter().any(Option::is_none);
+            while let Some(action) = cx.actions.pop_front() {
+                let (job, output) = match action {
+                    Action::Run(job, Work::Load(_)) => (job, chunks(on_disk)),
+                    Action::Run(job, Work::Store { .. }) => (job, Vec::new()),
+                    _ => continue,
+                };
+                checkpoints.on_finished(&mut cx, &mut replica, &mut exchange, job, Some(&output));
+            }
+        }
+        assert_eq!((checkpoints.holds(&seals[10].checkpoint()), downloads), (is_sound, !is_sound));
+    }
+}
+
+#[test]
+fn a_mark_whose_state_a_started_peer_has_left_for_a_better_branch_is_not_waited_for() {
+    let seals = history(3);
+    let skip = sealed(skipping(&seals[2], 5, Epoch(7)));
+    let (mut cx, mut checkpoints) = (anchored(&[], 3), Checkpoints::default());
+    let mut replica = Replica::new(seals[0].clone(), Mark::new(skip.epoch));
+    replica.is_held_back = true;
+    replica.resume(&mut cx, skip.clone(), chunks(2.0).into());
+    checkpoints.advance(&mut cx, &replica, skip.plan(), None, &mut Exchange::default());
+    let is_off = |mark, tip| checkpoints.reached_off_branch(&cx, Epoch(mark), tip);
+    assert_eq!([is_off(7, &skip), is_off(7, &seals[3]), is_off(8, &seals[3])], [false, true, false]);
+}
+
+#[test]
+fn a_started_peers_disk_is_in_doubt_only_until_it_takes_a_state_again() {
+    let (seals, mut cx, mut checkpoints) = (history(1), anchored(&[], 3), Checkpoints::default());
+    let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+    for output in [None, Some(&[][..])] {
+        checkpoints.store(&mut cx, &seals[1], &chunks(1.0).into(), false);
+        let Some(Action::Run(job, _)) = cx.actions.pop_back() else { panic!("nothing is written") };
+        checkpoints.on_finished(&mut cx, &mut replica, &mut Exchange::default(), job, output);
+        assert_eq!(checkpoints.has_disk_failed(&cx), output.is_none());
+    }
 }
 
 #[test]
