@@ -67,6 +67,12 @@ fn a_fourth_invitation_waits_until_all_four_can_vote_and_the_absent_are_replaced
     let mut swarm = of_three_invitations();
     let is_bulk = |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update);
     swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(it.to == SHARED && is_bulk(it))));
+    // One epoch behind it can still vote, and seals wait for it. So the fourth invitation comes once it has lost its seat.
+    swarm.freeze(FOURTH, AWAY);
+    assert!(swarm.run(AWAY, |swarm| !swarm.is_seated(SHARED), |_, _| {}));
+    swarm.freeze(FOURTH, Duration::ZERO);
+    swarm.reboot(FOURTH);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.is_seated(FOURTH), |_, _| {}));
     wait(&mut swarm, Duration::from_secs(50));
     assert_eq!(voters(&swarm), FOURTH, "four, of whom one is behind, would have none to spare");
     (4..6).for_each(|index| swarm.freeze(index, AWAY));
