@@ -225,7 +225,7 @@ impl Peer {
             Event::Reread { stored, updates, unreadable } => {
                 self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
-            Event::Capacity(bytes) => self.checkpoints.capacity_bytes = bytes,
+            Event::Capacity(bytes) => self.checkpoints.on_capacity(&self.cx, bytes),
             Event::Unsent { message, chunk } => {
                 self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
             }

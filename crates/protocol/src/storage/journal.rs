@@ -78,6 +78,12 @@ impl Journal {
         self.updates.contains_key(&update)
     }
 
+    /// About how much room the updates take that are later than `base`.
+    pub fn bytes_after(&self, cx: &Context, base: Option<Rank>) -> u64 {
+        let later = self.updates.iter().filter(|(rank, entry)| Some(**rank) > base && entry.seal.update.is_some());
+        later.count() as u64 * cx.charter.bytes(Stage::Update)
+    }
+
     /// Whether `seal`'s update would go on from its end.
     pub fn leads_up_to(&self, seal: &Seal) -> bool {
         self.end.is_some_and(|end| end.seal == seal.parent)
@@ -172,6 +178,7 @@ impl Checkpoints {
 
     /// Syncs a holder's new state: as an update if it has the one before, and whole if not or if it `is_stored` anyway.
     pub(super) fn journal(&mut self, cx: &mut Context, held: &Held, is_stored: bool, exchange: &Exchange) {
+        let is_cramped = self.is_cramped(cx);
         let (journal, seal) = (&mut self.journal, &held.seal);
         if journal.end == Some(seal.rank()) {
             return;
@@ -181,7 +188,7 @@ impl Checkpoints {
             return self.disk_failed_at = Some(cx.now);
         }
         let update = seal.update_root().map_or(Some(Arc::from([])), |root| exchange.whole(root).cloned());
-        let update = update.filter(|_| journal.leads_up_to(seal));
+        let update = update.filter(|_| journal.leads_up_to(seal) && !is_cramped);
         journal.end = update.map(|update| {
             let job = cx.run(Work::StoreUpdate { seal: seal.clone(), update });
             journal

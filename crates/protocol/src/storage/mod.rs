@@ -13,6 +13,7 @@ mod repair;
 mod reserve;
 mod resume;
 mod retention;
+mod room;
 mod scrub;
 mod stride;
 #[cfg(test)]
@@ -107,7 +108,9 @@ pub(crate) struct Checkpoints {
     /// See [`Start::history_bytes`](crate::Start::history_bytes).
     history_bytes: u64,
     /// See [`Event::Capacity`](crate::Event::Capacity).
-    pub capacity_bytes: Option<u64>,
+    capacity_bytes: Option<u64>,
+    /// What the journal took when that was measured.
+    measured_journal_bytes: u64,
     /// The states on loan to visitors. They are kept, since the organiser may be about to order a rollback to one.
     pub lent: Vec<Rank>,
     /// The floor that is being voted on. It is not deleted for room, since a slow ballot outlasts many checkpoints.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Message, Peer, Work};
+use swarmstep_protocol::{Charter, Message, Peer, Work};
 
 use crate::RECOVERY;
 use crate::swarm::{Letter, Mishap, Steady, Swarm, charter};
@@ -102,6 +102,17 @@ fn a_holder_keeps_only_as_many_older_checkpoints_as_leave_its_disk_room_to_go_on
     // Another program takes the room that was left.
     swarm.disk(1).room = Some(kept[1]);
     assert!(goes_on(&mut swarm));
+}
+
+#[test]
+fn a_holders_journal_never_takes_the_room_for_its_next_state() {
+    for (room, checkpoint_every) in [(4, 10), (5, 10), (8, 10), (6, 40), (17, 40)] {
+        let mut swarm = Swarm::of(0, Charter { checkpoint_every, ..charter() }, 3, |_| Box::new(Steady));
+        swarm.disk(1).room = Some(room);
+        swarm.disk(1).counts_updates = true;
+        let has_saved = |swarm: &Swarm| swarm.peers().all(|peer| saved(peer) >= 80);
+        assert!(swarm.run(5 * MINUTE, has_saved, |_, _| {}), "room for {room}, every {checkpoint_every}");
+    }
 }
 
 #[test]
