@@ -35,6 +35,8 @@ ten epochs. With one giving noise, it was under 0.05 after sixty. One run each. 
 
 The factor of ten and the 256 samples are judgements. They were not tuned, and no real model's norms were measured for them.
 
+Examples that are rarer than one in 256 were still taken for faults: see [WRONG 122](bugs/wrong-122-rare-class-left-out.md).
+
 ## Running statistics
 
 One peer of six with sound gradients and garbage in `running_mean` counted in all 30 epochs, and took the exported model's loss to 104,000. It now counts in none, and the loss is 0.6, as with no fault.

@@ -160,7 +160,7 @@ impl GroupLeader {
                 let (id, norm) = (contribution.id(), norms.next().flatten());
                 let is_admitted = self.admit(cx, terms, from, id, contribution);
                 if let Some(norm) = norm.filter(|_| is_admitted) {
-                    self.outliers.enter(id, norm);
+                    self.outliers.enter(id, from.key, norm);
                 }
                 is_admitted && ids.insert(id)
             });
@@ -234,9 +234,9 @@ impl GroupLeader {
         for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });
         }
-        let seated = self.entries.values().filter(|entry| entry.seat.is_some());
+        let seated = self.entries.iter().filter(|(_, entry)| entry.seat.is_some());
         self.outliers.judge(
-            seated.filter_map(|entry| entry.check_in.entry.norms.usual),
+            seated.map(|(peer, entry)| (peer.key, entry.check_in.entry.norms.past)),
             word.median_norm,
             word.last_median_norm,
         );
@@ -403,7 +403,7 @@ impl GroupLeader {
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         let newcomers = if cx.one_state { self.dialable_newcomers() } else { Vec::new() };
         let strong = plan.strong_uplink(self.group);
-        let rate = |entry: &Entry| entry.rate.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms));
+        let rate = |entry: &Entry| entry.rate.filter(|_| !self.outliers.expects(&entry.check_in.entry));
         let total_rate: f64 = self.entries.values().filter_map(rate).sum();
         let is_closing = matches!(word.outlook, Outlook::Closing | Outlook::Drafted);
         let mut outliers = if is_closing { [&self.outlying_peers()[..], word.outliers].concat() } else { Vec::new() };
@@ -452,7 +452,7 @@ impl GroupLeader {
 
     /// The pace on which the swarm can count.
     fn pace_of(&self, entry: &Entry) -> Option<Pace> {
-        entry.check_in.pace.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms))
+        entry.check_in.pace.filter(|_| !self.outliers.expects(&entry.check_in.entry))
     }
 
     fn outlying_peers(&self) -> Vec<PeerKey> {

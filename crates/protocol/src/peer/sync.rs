@@ -186,6 +186,9 @@ impl Peer {
         {
             round.conclude(&mut self.cx, ready);
             self.outliers = (next.epoch, round.outliers().to_vec());
+            if let Some(median) = round.past.median_norm {
+                self.training.on_screened(&self.cx, median);
+            }
         }
         Ok(true)
     }

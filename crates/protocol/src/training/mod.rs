@@ -27,7 +27,7 @@ use crate::runtime::context::Context;
 use crate::types::charter::Staleness;
 use crate::types::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
 use crate::types::ids::{Epoch, Samples};
-use crate::types::norms::{Norm, NormReport, RecentNorms};
+use crate::types::norms::{DEFAULT_FACTOR, MedianNorm, Norm, NormReport, PastNorms, RecentNorms, SpikeFinder};
 use crate::types::payload::Payload;
 use crate::types::progress::{Outlook, Pace};
 use crate::types::seal::Seal;
@@ -135,6 +135,7 @@ pub(crate) struct Training {
     /// The norm of what is being gathered, once that is known.
     measured: Option<Norm>,
     recent_norms: RecentNorms,
+    spike_finder: SpikeFinder,
     cut_at: Time,
     offers: Vec<Offer>,
     /// That of the offers. Two branches can be at one epoch and one state, and have different amendments.
@@ -168,6 +169,7 @@ impl Training {
             gathering: None,
             measured: None,
             recent_norms: RecentNorms::default(),
+            spike_finder: SpikeFinder::default(),
             cut_at: cx.now,
             offers: Vec::new(),
             codec: cx.charter.codec,
@@ -475,10 +477,23 @@ impl Training {
             Some((_, period)) => self.spent_on_next(cx) < OVERDUE_TIME.max(period * OVERDUE_PERIODS),
             None => cx.since(self.cut_at) < OVERDUE_TIME,
         };
+        let usual = self.recent_norms.usual().filter(|_| is_at_work);
         NormReport {
             offered: self.offers.iter().map(|offer| offer.norm).collect(),
             last: self.recent_norms.last(),
-            usual: self.recent_norms.usual().filter(|_| is_at_work),
+            past: match cx.charter.speaks_3001() && self.recent_norms.last().is_some() {
+                true => PastNorms::WithSpikes(usual, self.spike_finder.spikes()),
+                false => usual.map_or(PastNorms::Unknown, PastNorms::Usual),
+            },
+        }
+    }
+
+    /// The epoch of its offers has closed, and they were held to this `median`.
+    pub fn on_screened(&mut self, cx: &Context, median: MedianNorm) {
+        let factor = cx.charter.clauses.outlier_factor.unwrap_or(DEFAULT_FACTOR);
+        let mut norms = self.offers.iter().filter_map(|offer| offer.norm).peekable();
+        if norms.peek().is_some() {
+            self.spike_finder.on_epoch(norms.filter(|&norm| median.rejects(norm, factor)));
         }
     }
 

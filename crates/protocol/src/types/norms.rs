@@ -3,6 +3,9 @@
 //! Each trainer reports its contributions' norms, and its *usual* one: the largest of its recent past. A contribution is
 //! an outlier if it is ten times the median of those. The median counts the contribution's own peer, so at least half of
 //! the trainers are never outliers, and they can always close the epoch. See journal/faulty-gradients.md.
+//!
+//! A rare hard example is just as far over the median. But every trainer meets those now and then, while a fault stays with
+//! its machine. So each also reports its [`Spikes`], and a contribution that is like other trainers' spikes is no outlier.
 
 use std::collections::VecDeque;
 
@@ -15,6 +18,12 @@ pub(crate) const DEFAULT_FACTOR: f64 = 10.0;
 /// A peer's usual norm is the largest of its last contributions that have so many samples between them, and of two at
 /// least. Tiny batches differ greatly, and a hard example among easy ones must not be taken for a fault.
 const USUAL_SAMPLES: Samples = Samples(256);
+/// A peer that has been far over the median in so many epochs in a row is taken to be faulty, and not unlucky.
+const FAULTY_STREAK: u32 = 3;
+/// A streak that ends within so many epochs was a spike. Rows that are left out are tried four times.
+const LONGEST_SPIKE_EPOCHS: u32 = 4;
+/// So many other trainers must have had a spike like a contribution, or half of all if that is fewer.
+pub(crate) const LIKE_SPIKES: u32 = 3;
 
 /// A gradient's size, by two measures. A sum grows with its weight where the samples agree, and with the weight's square
 /// root where they are noise, so an honest contribution of any weight is like the others by one of them.
@@ -33,6 +42,12 @@ impl Norm {
         (length > 0.0 && weight > 0.0).then_some(Self { per_weight, per_root_weight })
     }
 
+    /// Whether this is over `factor` times `other`, by both measures.
+    pub(crate) fn is_over(self, factor: f64, other: Self) -> bool {
+        let is_over = |own, other| f64::from(f32::from_bits(own)) > factor * f64::from(f32::from_bits(other));
+        is_over(self.per_weight, other.per_weight) && is_over(self.per_root_weight, other.per_root_weight)
+    }
+
     fn max(self, other: Self) -> Self {
         Self {
             per_weight: self.per_weight.max(other.per_weight),
@@ -48,8 +63,74 @@ pub struct NormReport {
     pub offered: Vec<Option<Norm>>,
     /// Of its newest contribution to any epoch. While that is an outlier, the forecast does not count on this peer.
     pub last: Option<Norm>,
+    /// Of its earlier contributions.
+    pub past: PastNorms,
+}
+
+/// A trainer's usual norm, and its spikes. A variant's place is its tag.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PastNorms {
+    /// Neither.
+    #[default]
+    Unknown,
+    /// All that version 3000 can say.
+    Usual(Norm),
+    /// Since version 3001.
+    WithSpikes(Option<Norm>, Spikes),
+}
+
+impl PastNorms {
     /// `None` unless it is at work, lest the others be held to a peer that will not make up for them.
-    pub usual: Option<Norm>,
+    pub(crate) fn usual(self) -> Option<Norm> {
+        match self {
+            Self::Unknown => None,
+            Self::Usual(usual) => Some(usual),
+            Self::WithSpikes(usual, _) => usual,
+        }
+    }
+
+    pub(crate) fn spikes(self) -> Spikes {
+        if let Self::WithSpikes(_, spikes) = self { spikes } else { Spikes::default() }
+    }
+}
+
+/// A spike is a contribution that was far over its epoch's median, from a trainer that was like the others before and after.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spikes {
+    /// The largest of this life.
+    pub largest: Option<Norm>,
+    /// Whether it was like the others so lately that what it offers now could be one.
+    pub is_steady: bool,
+}
+
+/// Finds a trainer's own spikes.
+#[derive(Default)]
+pub(crate) struct SpikeFinder {
+    largest: Option<Norm>,
+    /// For how many epochs in a row it has been far over the median. `None` until it has once been like the others.
+    streak: Option<u32>,
+    largest_of_streak: Option<Norm>,
+}
+
+impl SpikeFinder {
+    /// Takes an epoch in which it offered something, and those of its norms that were `far` over the median.
+    pub fn on_epoch(&mut self, far: impl Iterator<Item = Norm>) {
+        let larger = |one: Option<Norm>, other: Option<Norm>| one.into_iter().chain(other).reduce(Norm::max);
+        let far = far.reduce(Norm::max);
+        if far.is_some() {
+            self.streak = self.streak.map(|epochs| epochs.saturating_add(1));
+            self.largest_of_streak = larger(self.largest_of_streak, far);
+            return;
+        }
+        if self.streak.is_some_and(|epochs| epochs <= LONGEST_SPIKE_EPOCHS) {
+            self.largest = larger(self.largest, self.largest_of_streak);
+        }
+        (self.streak, self.largest_of_streak) = (Some(0), None);
+    }
+
+    pub fn spikes(&self) -> Spikes {
+        Spikes { largest: self.largest, is_steady: self.streak.is_some_and(|epochs| epochs < FAULTY_STREAK) }
+    }
 }
 
 /// The median of some trainers' usual norms.
@@ -63,6 +144,10 @@ impl MedianNorm {
     /// The Euclidean length of a mean gradient.
     pub(crate) fn length(self) -> f32 {
         f32::from_bits(self.norm.per_weight)
+    }
+
+    pub(crate) fn trainers(self) -> u32 {
+        self.trainers
     }
 
     /// One trainer's.
@@ -98,8 +183,7 @@ impl MedianNorm {
 
     /// Whether `norm` is over `factor` times this, by both measures.
     pub(crate) fn rejects(self, norm: Norm, factor: f64) -> bool {
-        let is_far = |bits, median| f64::from(f32::from_bits(bits)) > factor * f64::from(f32::from_bits(median));
-        is_far(norm.per_weight, self.norm.per_weight) && is_far(norm.per_root_weight, self.norm.per_root_weight)
+        norm.is_over(factor, self.norm)
     }
 }
 
@@ -176,6 +260,13 @@ mod tests {
         };
         assert_eq!([usual_after(63, 4), usual_after(64, 4)], [50.0, 1.0]);
         assert_eq!([usual_after(1, 1000), usual_after(2, 1000)], [50.0, 1.0]);
+    }
+
+    #[test]
+    fn a_usual_norm_without_spikes_is_encoded_as_version_3000_has_it() {
+        for (past, old) in [(PastNorms::Unknown, None), (PastNorms::Usual(norm(1.0, 4.0)), Some(norm(1.0, 4.0)))] {
+            assert_eq!(postcard::to_stdvec(&past), postcard::to_stdvec(&old));
+        }
     }
 
     proptest! {

@@ -114,6 +114,77 @@ fn rare_hard_examples_in_tiny_batches_are_counted() {
     assert!(!has_outliers(&swarm) && swarm.offers[offers..].iter().any(is_hard));
 }
 
+/// A peer's usual norm covers only its last few contributions.
+fn with_large_contributions(peers: usize, staleness: Staleness) -> Swarm {
+    Swarm::of(1, Charter { target: Samples(96 * peers as u64), staleness, ..charter() }, peers, |_| Box::new(Steady))
+}
+
+/// One contribution in 25 has a hard example.
+fn is_rare(contribution: &Contribution) -> bool {
+    Hash::of_value("rare", &(contribution.contributor, contribution.epoch)).prefix().is_multiple_of(25)
+}
+
+fn length_with_rare_examples(contribution: &Contribution) -> f32 {
+    samples(contribution) * if is_rare(contribution) { FAULT } else { 1.0 }
+}
+
+/// Whether hard examples come, and nobody is left out, in the 60 epochs after the first 100.
+fn counts_rare_examples(mut swarm: Swarm) -> bool {
+    swarm.measure = Some(length_with_rare_examples);
+    assert!(swarm.closes(100, 20 * RECOVERY));
+    let has_outliers = |swarm: &Swarm| !swarm.peer(0).snapshot().outliers.1.is_empty();
+    let (before, offers) = (swarm.closed(), swarm.offers.len());
+    assert!(swarm.run(20 * RECOVERY, |swarm| has_outliers(swarm) || swarm.closed() > before + 60, |_, _| {}));
+    assert!(swarm.offers[offers..].iter().any(is_rare) || has_outliers(&swarm));
+    !has_outliers(&swarm)
+}
+
+#[test]
+fn hard_examples_count_however_rare_they_are_once_other_trainers_have_met_some() {
+    for (peers, staleness) in [(2, Staleness::Zero), (3, Staleness::One), (15, Staleness::Zero)] {
+        assert!(counts_rare_examples(with_large_contributions(peers, staleness)), "{peers} peers");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 122")]
+fn hard_examples_count_though_few_trainers_are_spread_over_several_groups() {
+    let mut swarm = steady(50, Staleness::Zero);
+    assert!(swarm.closes(3, RECOVERY));
+    (0..50).for_each(|index| {
+        swarm.set_trainer(index, Single(Duration::from_millis(if index < 6 { 20 } else { 36_000_000 })))
+    });
+    assert!(counts_rare_examples(swarm), "known issue WRONG 122: a group's leader knows only its members' spikes");
+}
+
+#[test]
+fn a_peer_that_stays_faulty_is_left_out_though_the_others_hard_examples_are_as_large() {
+    let mut swarm = with_large_contributions(6, Staleness::Zero);
+    swarm.measure = Some(|it| match it.contributor == id(FAULTY).key && it.epoch > Epoch(100) {
+        true => FAULT * samples(it),
+        false => length_with_rare_examples(it),
+    });
+    assert!(swarm.closes(130, 20 * RECOVERY));
+    let counted = swarm.seals.values().flat_map(|seal| &seal.update).flat_map(|update| update.contributions());
+    assert!(counted.filter(|it| it.contributor == id(FAULTY).key).all(|it| it.epoch <= Epoch(103)));
+}
+
+#[test]
+fn faults_that_come_now_and_then_are_left_out_while_at_most_half_of_the_trainers_have_them() {
+    fn is_flaky(contribution: &Contribution) -> bool {
+        [1, 3, 5].into_iter().any(|index| contribution.contributor == id(index).key)
+            && contribution.epoch >= BREAKS_AT
+            && is_rare(contribution)
+    }
+    for peers in [2, 3, 5, 7] {
+        let mut swarm = steady(peers, Staleness::Zero);
+        swarm.measure = Some(|it| samples(it) * if is_flaky(it) { FAULT } else { 1.0 });
+        assert!(swarm.closes(120, 20 * RECOVERY) && swarm.offers.iter().filter(|it| is_flaky(it)).count() >= 3);
+        let mut counted = swarm.seals.values().flat_map(|seal| &seal.update).flat_map(|update| update.contributions());
+        assert!(!counted.any(is_flaky), "{peers} peers");
+    }
+}
+
 fn counts_everybody(swarm: &Swarm, peers: usize) -> bool {
     let last = swarm.seals.values().last().and_then(|seal| seal.update.as_ref()).expect("an epoch has closed");
     (0..peers).all(|peer| last.contributions().any(|it| it.contributor == id(peer).key))
