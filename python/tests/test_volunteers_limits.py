@@ -82,10 +82,11 @@ def test_a_paused_trainer_is_shown_truly_leaves_a_closed_run_and_does_not_wait_f
     words = ["train", office.invite("ada", first.address, vote=False), "--yes", "--max-monthly=none", *ON_LOOPBACK]
     ada = office.spawn(COMMAND, *words, f"--dir={folder}", stderr=subprocess.STDOUT)
     wait_until(lambda: first.status()["epochs_closed"] > 1)
-    command("pause", "--dir", folder)
-    assert any("Paused until" in line for line in ada.stdout)
     amend = ["amend", "--dir", office.dir, "--peer", first.address, "--yes"]
     command(*amend, "--target-samples=64")
+    wait_until(lambda: first.status()["run"]["target_samples"] == 64)
+    command("pause", "--dir", folder)
+    assert any("Paused until" in line for line in ada.stdout)
 
     def shown():
         status = json.loads(command("status", "--json", "--dir", folder))
