@@ -29,7 +29,7 @@ def change(swarm: Swarm, ahead: int = 0, must_succeed: bool = True) -> None:
     number = 1 + sum(it["kind"] == "amend" for it in swarm.record.read())
     chance = random.Random(f"{swarm.seed} {number}")
     rate = round((0.02 if swarm.optimizer == "muon" else 1) * 0.97**number, 6)
-    # `amend` leaves out a value that is in force already, so no two are the same.
+    # Without --from, `amend` leaves out a value that is in force already, so no two are the same.
     target, clip_norm = chance.choice([64, 128, 192]) + number, chance.choice([0.5, 100]) + number / 128
     words = [f"--lr={rate}", f"--target-samples={target}", f"--clip-norm={clip_norm}"]
     words += [f"--checkpoint-every={chance.choice([3, 5, 7])}", *[f"--from={swarm.epoch() + ahead}"] * bool(ahead)]

@@ -1,8 +1,13 @@
 //! `swarmstep amend`: changes the settings of a running swarm, or pauses, resumes or ends it.
 
 mod changes;
+mod forecast;
+#[cfg(test)]
+mod tests;
+mod version_3000;
 pub mod words;
 
+use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -11,9 +16,10 @@ use swarmstep_node::office::Office;
 use swarmstep_node::text_or_file;
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_node::visit::Visit;
-use swarmstep_protocol::{Amendment, Amendments, Change, Footing, Quorum, VERSION};
+use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Footing, Quorum, Settings, VERSION};
 
-use self::changes::Changes;
+use self::changes::{Changes, check_fit};
+use self::forecast::Forecast;
 use crate::Failure;
 use crate::orders::{self, Options};
 
@@ -52,6 +58,18 @@ enum Problem {
          change, once the swarm is at work, to see whether it has, or to deliver it again"
     )]
     Unconfirmed,
+    #[error("the run or its amendments have changed since it was asked, so nothing was signed: run this again")]
+    Stale,
+    #[error(
+        "that cool-down was to have begun by now, and would be cut short, so it was not delivered. Run `swarmstep amend \
+         --upgrade`, after which a cool-down counts from when it begins, and ask again. Signing that takes --force"
+    )]
+    LateCoolDown,
+    #[error(
+        "IT CAME TOO LATE TO DO WHAT WAS SHOWN: {0}. The run has the amendment, and the rest of it holds. Check the \
+         settings with `swarmstep amend`, and give that change again"
+    )]
+    TooLate(String),
 }
 
 impl Command {
@@ -64,30 +82,30 @@ impl Command {
             Quorum::Working | Quorum::InReach => visit.footing(PATIENCE)?,
             _ => None,
         };
-        let mut footing = footing.ok_or(Problem::NoQuorum)?;
-        options.refuse_overruled_peers(&visit)?;
         let signed = options.office()?.map(|office| office.amendments()).transpose()?.unwrap_or_default();
-        if signed.includes(&footing.amendments) {
-            footing.amendments = signed.clone();
-        }
-        let added = self.changes.amendments(&charter, &footing)?;
+        let footing = with_signed(footing, &signed)?;
+        options.refuse_overruled_peers(&visit)?;
+        let added = self.changes.amendments(&Forecast::new(&charter, &footing))?;
         let Footing { head, amendments: earlier, run_epoch } = &footing;
         println!("{:?} is at epoch {run_epoch}{}.", charter.name, words::halt(head.halt()));
         if added.is_empty() {
             words::settings(&charter, head).iter().for_each(|line| println!("  {line}"));
         }
-        let is_told = |(_, onset): &(_, Option<_>)| added.is_empty() || onset.is_none();
-        head.course().entries().filter(is_told).for_each(|entry| println!("  {}", words::entry(entry)));
+        let entries = words::entries(&charter, head.course()).into_iter().zip(head.course().entries());
+        entries
+            .filter(|(_, (_, onset))| added.is_empty() || onset.is_none())
+            .for_each(|(line, _)| println!("  {line}"));
         let unsealed = &earlier.list()[head.course().amendments().list().len()..];
         for &amendment in unsealed {
-            println!("  signed earlier, and delivered now: {}", words::entry((amendment, None)));
+            println!("  signed earlier, and delivered now: {}", words::pending(earlier.list(), amendment));
         }
         if !earlier.includes(&signed) {
             println!("{LEAVES_OUT}");
             let lost = signed.list().iter().filter(|it| !earlier.list().contains(it));
-            lost.for_each(|&amendment| println!("    {}", words::entry((amendment, None))));
+            lost.for_each(|&amendment| println!("    {}", words::pending(signed.list(), amendment)));
             (added.is_empty() || options.force).then_some(()).ok_or(Problem::LeavesOut)?;
         }
+        let first_own = if added.is_empty() { head.course().amendments() } else { earlier }.list().len();
         let amendments = match added.is_empty() {
             true if unsealed.is_empty() => return Ok(ExitCode::SUCCESS),
             true => earlier.clone(),
@@ -97,8 +115,9 @@ impl Command {
         eprintln!("Delivering it, and waiting for the next seal. It goes on its way even if this is interrupted.");
         let head = visit.confirm(amendments.clone(), PATIENCE)?.ok_or(Problem::Unconfirmed)?;
         head.course().amendments().includes(&amendments).then_some(()).ok_or(Problem::Outranked)?;
+        check_effect(&charter, head.course(), first_own..new.end)?;
         println!("Confirmed by a quorum. The run is at epoch {}{}.", head.epoch, words::halt(head.halt()));
-        head.course().entries().take(new.end).skip(new.start).for_each(|entry| println!("  {}", words::entry(entry)));
+        words::entries(&charter, head.course())[new].iter().for_each(|line| println!("  {line}"));
         Ok(ExitCode::SUCCESS)
     }
 
@@ -113,14 +132,73 @@ impl Command {
             }
         }
         println!("{}", words::difference(&charter, &footing.amendments, &added));
-        words::consequences(&charter, footing, &added).iter().for_each(|line| println!("  {line}"));
-        let subject = Subject::Amendments { earlier: footing.amendments.clone(), added };
-        let request = Request { basis: visit.basis(), subject };
-        let risk = options.office()?.map(|office| office.risk(&request)).transpose()?.flatten();
-        let approval = match options.ask(visit, &request)? {
-            Some(line) => text_or_file(&line)?,
-            None => Office::open(&options.dir)?.approve(&request, risk)?,
+        words::consequences(&Forecast::new(&charter, footing), &added).iter().for_each(|line| println!("  {line}"));
+        let basis = visit.basis();
+        let request = |added| Request {
+            basis: basis.clone(),
+            subject: Subject::Amendments { earlier: footing.amendments.clone(), added },
+        };
+        let shown = request(added.clone());
+        let risk = options.office()?.map(|office| office.risk(&shown)).transpose()?.flatten().filter(|_| options.force);
+        let pasted = options.ask(visit, &shown)?;
+        // The run has gone on while the answer was awaited.
+        let then = Forecast::new(&charter, footing);
+        let (approval, request) = match pasted {
+            Some(line) => {
+                let is_timely = |now: Footing| {
+                    now.run_epoch < added[0].from && now.head.eras.rollback == footing.head.eras.rollback
+                };
+                if self.changes.cools_down() && !then.speaks_3001() && !visit.footing(PATIENCE)?.is_some_and(is_timely)
+                {
+                    return Err(Problem::LateCoolDown.into());
+                }
+                (text_or_file(&line)?, shown)
+            }
+            None if options.yes => (Office::open(&options.dir)?.approve(&shown, risk)?, shown),
+            None => {
+                let now = with_signed(visit.footing(PATIENCE)?, &footing.amendments)?;
+                let request = request(redate(&self.changes, &then, &Forecast::new(&charter, &now))?);
+                (Office::open(&options.dir)?.approve(&request, risk)?, request)
+            }
         };
         Ok(request.signed_amendments(&visit.charter().run(), &approval).ok_or(orders::Problem::Forged)?)
     }
+}
+
+/// The footing, with the amendments that are `signed` and have yet to be delivered.
+fn with_signed(footing: Option<Footing>, signed: &Amendments) -> Result<Footing, Problem> {
+    let footing = footing.ok_or(Problem::NoQuorum)?;
+    Ok(if signed.includes(&footing.amendments) { Footing { amendments: signed.clone(), ..footing } } else { footing })
+}
+
+/// The amendments that were shown for the run as it was `then`, for the epochs that they mean `now`.
+fn redate(changes: &Changes, then: &Forecast, now: &Forecast) -> Result<Vec<Amendment>, Failure> {
+    (then.list == now.list).then_some(()).ok_or(Problem::Stale)?;
+    let (shown, added) = (changes.amendments(then)?, changes.amendments(now)?);
+    // Version 3000 signs a cool-down as the steps that it falls on.
+    let may_differ = changes.cools_down() && !now.speaks_3001();
+    let is_same = shown.iter().map(|it| it.change).eq(added.iter().map(|it| it.change));
+    if is_same || may_differ { Ok(added) } else { Err(Problem::Stale.into()) }
+}
+
+/// Checks that the amendments at these places of a seal's list do what they say.
+fn check_effect(charter: &Charter, course: &Course, places: Range<usize>) -> Result<(), Problem> {
+    let (list, onsets) = (course.amendments().list(), Vec::from_iter(course.entries().map(|(_, onset)| onset)));
+    for (at, onset) in places.filter_map(|at| Some((at, onsets[at]?))) {
+        let began = |other: usize| onsets[other].filter(|it| it.epoch <= onset.epoch).map(|it| it.closed);
+        let steps = onset.closed.saturating_add(charter.model.steps_before().schedule);
+        let flaw = match list[at].change {
+            Change::Withdraw(other) => {
+                onsets.get(other).copied().flatten().filter(|it| it.epoch < onset.epoch).map(|it| {
+                    format!("what it takes back was in force from epoch {} until epoch {}", it.epoch, onset.epoch)
+                })
+            }
+            _ if course.is_overtaken(charter, at) => Some(words::entries(charter, course).swap_remove(at)),
+            change => {
+                check_fit(change, Settings::under(charter, &list[..at], began), steps).err().map(|it| it.to_string())
+            }
+        };
+        flaw.map_or(Ok(()), |flaw| Err(Problem::TooLate(flaw)))?;
+    }
+    Ok(())
 }

@@ -113,7 +113,8 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
             None => writeln!(out, "a skip, with no update")?,
         }
     }
-    amendments(audit).try_for_each(|entry| writeln!(out, "amended: {}", crate::amend::words::entry(entry)))?;
+    let amended = audit.kept().last().map(|tip| crate::amend::words::entries(&audit.charter, tip.seal.course()));
+    amended.iter().flatten().try_for_each(|line| writeln!(out, "amended: {line}"))?;
     if audit.torn_bytes > 0 {
         writeln!(out, "the log ends in {} bytes of an unfinished write, which are left out", audit.torn_bytes)?;
     }

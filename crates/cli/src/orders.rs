@@ -94,7 +94,7 @@ pub struct Options {
     peers: Vec<Place>,
     /// Do not ask first
     #[arg(long)]
-    yes: bool,
+    pub yes: bool,
     /// Go ahead even if that gives up saved checkpoints or an earlier order, has too few peers, repeats a rollback, or the voters need no recovery
     #[arg(long)]
     pub force: bool,

@@ -106,6 +106,21 @@ fn the_first_step_after_a_rollback_is_under_the_amendments_that_came_after_its_c
 }
 
 #[test]
+fn a_cool_down_begins_again_after_a_rollback_and_a_withdrawn_pause_stays_withdrawn() {
+    let plan = [
+        amend(10.0, Change::Halt(Some(Halt::Paused)), 6),
+        amend(14.0, Change::Withdraw(0), 2),
+        amend(40.0, Change::CoolDown { steps: 7, final_rate: 0.0 }, 1),
+        (44.0, Intervention::Rollback { back: 2 }),
+    ];
+    for played in plays(2, "", 120, &plan) {
+        let seals = seals(&played);
+        assert_eq!(seals.iter().filter(|seal| seal.is_step() && seal.rollback.is_some()).count(), 7);
+        assert!(is_saved(&played, &seals[0]));
+    }
+}
+
+#[test]
 fn storms_with_amendments_break_no_promise_and_lose_none() {
     // In 96 and 208 a skip left a straggler two epochs behind. In 205 a peer on an old disk stayed in a pause that was over.
     for seed in (0..16).chain([96, 205, 208]).map(|seed| FIRST_AMENDED_SEED + seed) {

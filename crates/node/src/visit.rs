@@ -337,6 +337,7 @@ impl Visit {
     /// Waits so long at most to know where the run stands. See [`Visitor::footing`].
     pub fn footing(&mut self, patience: Duration) -> Result<Option<Footing>, FetchError> {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        self.visitor.forget_head();
         self.until(|visitor| Some(visitor.footing()).filter(|it| it.is_some() || clock.now() > deadline))
     }
 

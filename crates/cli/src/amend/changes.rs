@@ -1,10 +1,14 @@
 //! From the command's options to amendments.
 
-use clap::{Args, ValueEnum};
-use swarmstep_protocol::{
-    Amendment, AmendmentError, Change, Charter, Epoch, Footing, Halt, Samples, Settings, VERSION,
-};
-use swarmstep_tensor::{Codec, Decay, Schedule};
+use std::mem::discriminant;
+
+use clap::Args;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use swarmstep_protocol::{Amendment, AmendmentError, Change, Epoch, Halt, Samples, Settings, Shape, VERSION};
+use swarmstep_tensor::{Codec, Decay};
+
+use super::forecast::Forecast;
+use super::version_3000;
 
 #[derive(Args, Default)]
 #[command(next_help_heading = "Changes (with none, it shows the settings and the amendments so far)")]
@@ -12,6 +16,9 @@ pub struct Changes {
     /// The first epoch that changes [default: the one after that under way; to pause, resume or end, at once]
     #[arg(long, value_name = "EPOCH")]
     from: Option<u64>,
+    /// Take back all that is set for this epoch, which is still to come
+    #[arg(long, value_name = "EPOCH", conflicts_with = "from")]
+    withdraw: Option<u64>,
     /// The peak learning rate. Those of the parameter groups, and the final one, change in proportion
     #[arg(long, value_name = "RATE", allow_negative_numbers = true)]
     lr: Option<f64>,
@@ -25,7 +32,7 @@ pub struct Changes {
     #[arg(long, value_name = "EPOCHS")]
     stable_epochs: Option<u64>,
     /// The shape of the decay
-    #[arg(long)]
+    #[arg(long, value_parser = shape())]
     decay: Option<Shape>,
     /// How long it takes
     #[arg(long, value_name = "EPOCHS")]
@@ -65,11 +72,10 @@ pub struct Changes {
     upgrade: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Shape {
-    None,
-    Linear,
-    Cosine,
+fn shape() -> impl TypedValueParser<Value = Shape> {
+    const SHAPES: [Shape; 3] = [Shape::None, Shape::Linear, Shape::Cosine];
+    let named = |name: String| SHAPES.into_iter().find(|it| it.name() == name).expect("clap has checked it");
+    PossibleValuesParser::new(SHAPES.map(Shape::name)).map(named)
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -80,8 +86,21 @@ pub enum Mistake {
     Past(Epoch),
     #[error("--from needs something to change")]
     OnlyFrom,
-    #[error("the run closes no epochs now, so it can only be resumed at once: leave out --from")]
-    NeverReached,
+    #[error("no pause or end is set for epoch {0}, and a run can only be resumed at once: leave out --from")]
+    NoHaltThere(Epoch),
+    #[error("nothing that is still to come is set for epoch {0}: `swarmstep amend` with no change lists what is")]
+    NothingThere(Epoch),
+    #[error(
+        "that does not go with what is set for epoch {0}, so first take that back with --withdraw {0}. Otherwise, {1}"
+    )]
+    Conflict(Epoch, Box<Mistake>),
+    #[error(
+        "the amendment for epoch {0} would undo that, since it was signed for an older release with the values of its time: \
+         take it back with --withdraw {0}, and set it again afterwards"
+    )]
+    WouldBeUndone(Epoch),
+    #[error("older peers would not understand that, so nothing was signed: run `swarmstep amend --upgrade` first")]
+    NeedsUpgrade,
     #[error("the run has those settings already, so nothing was signed")]
     NoChange,
     #[error("the schedule has decayed to 0, so the run would end again: give it a longer one too, or --decay none")]
@@ -96,87 +115,158 @@ pub enum Mistake {
     Impossible(#[from] AmendmentError),
 }
 
-/// The settings that will be in force at an epoch, by these amendments.
-pub fn settings_at(charter: &Charter, amendments: &[Amendment], epoch: Epoch) -> Settings {
-    Settings::under(charter, amendments.iter().copied().filter(|amendment| amendment.from <= epoch))
-}
-
-/// How many updates there will be before an epoch, if no number is skipped.
-pub fn closed_before(footing: &Footing, epoch: Epoch) -> u64 {
-    let head = &footing.head;
-    head.closed + if head.halt().is_some() { 0 } else { epoch.0.saturating_sub(head.epoch.0 + 1) }
-}
-
 impl Changes {
     /// What is to be signed. That is nothing if no change was asked for.
-    pub fn amendments(&self, charter: &Charter, footing: &Footing) -> Result<Vec<Amendment>, Mistake> {
-        let halts = [(self.pause, Some(Halt::Paused)), (self.resume, None), (self.end, Some(Halt::Ended))];
-        let halt = halts.into_iter().chain([(self.close, Some(Halt::Closed))]).find_map(|(is, it)| is.then_some(it));
-        let (next, halted) = (footing.run_epoch.next(), footing.head.halt());
+    pub fn amendments(&self, run: &Forecast) -> Result<Vec<Amendment>, Mistake> {
+        let (named, next) = (self.named(), run.run_epoch.next());
+        let soon = if run.halt().is_some() { next } else { next.next() };
         let from = match self.from.map(Epoch) {
-            Some(from) if from < next => return Err(Mistake::Past(footing.run_epoch)),
-            Some(from) if from > next && halted.is_some() && self.resume => return Err(Mistake::NeverReached),
+            Some(from) if from < next => return Err(Mistake::Past(run.run_epoch)),
+            Some(_) if named.is_empty() => return Err(Mistake::OnlyFrom),
             Some(from) => from,
-            None if halt.is_some() || halted.is_some() => next,
-            None => next.next(),
+            None if named.is_empty() && self.withdraw.is_none() => return Ok(Vec::new()),
+            None if self.halt().is_some() => next,
+            None => soon,
         };
-        let (before, closed) = (settings_at(charter, footing.amendments.list(), from), closed_before(footing, from));
-        let mut changes =
-            self.schedule(before.schedule, closed.saturating_add(charter.model.steps_before().schedule))?;
-        changes.extend(self.target_samples.map(|samples| Change::Target(Samples(samples))));
-        changes.extend(self.codec.map(Change::Codec));
-        changes.extend((self.clip_norm.is_some() || self.no_clipping).then_some(Change::ClipNorm(self.clip_norm)));
-        changes.extend(self.checkpoint_every.map(Change::CheckpointEvery));
-        changes.extend(halt.map(Change::Halt));
-        changes.extend(self.upgrade.then_some(Change::Version(VERSION)));
-        if changes.is_empty() {
-            return if self.from.is_some() { Err(Mistake::OnlyFrom) } else { Ok(Vec::new()) };
-        }
-        changes.iter().try_for_each(|change| change.check(charter))?;
-        if self.resume && changes.iter().copied().fold(before, Settings::with).halt_after(charter, closed).is_some() {
-            return Err(Mistake::ScheduleIsOver);
-        }
-        if self.close && halted < Some(Halt::Ended) {
+        named.iter().try_for_each(|change| change.check(run.charter))?;
+        if self.close && run.halt() < Some(Halt::Ended) {
             return Err(Mistake::NotEnded);
         }
-        changes.retain(|&change| before.with(change) != before);
-        let added = Vec::from_iter(changes.into_iter().map(|change| Amendment { from, change }));
-        charter.admits(&[footing.amendments.list(), &added].concat())?;
+        let stops_there = |(_, it): (_, Amendment)| it.from == from && matches!(it.change, Change::Halt(Some(_)));
+        if self.resume && from > next && !run.pending().any(stops_there) {
+            return Err(Mistake::NoHaltThere(from));
+        }
+
+        let mut named = Vec::from_iter(named.into_iter().map(|change| Amendment { from, change }));
+        let mut added = match self.withdraw.map(Epoch) {
+            Some(_) if !run.speaks_3001() => return Err(Mistake::NeedsUpgrade),
+            Some(epoch) => Some(withdrawals(run, soon, |it| it.from == epoch))
+                .filter(|all| !all.is_empty())
+                .ok_or(Mistake::NothingThere(epoch))?,
+            None if self.from.is_some() && run.speaks_3001() => take_back(run, soon, &mut named),
+            None => Vec::new(),
+        };
+        // A value that is named for an epoch must hold there, even if a later amendment changes it sooner.
+        let is_set = |it: &Amendment| run.pending().any(|(_, other)| other == *it);
+        let is_for_later = |it: &Amendment| {
+            self.from.is_some() && !is_set(it) && !matches!(it.change, Change::Halt(None) | Change::Version(_))
+        };
+        for amendment in named {
+            let (before, steps) = (run.with(&added).settings_at(from), run.steps_before(from));
+            check_fit(amendment.change, before, steps)?;
+            if before.with(amendment.change, steps) != before || is_for_later(&amendment) {
+                added.push(amendment);
+            }
+        }
+        let then = run.with(&added);
+        check_schedules(&then, run, from)?;
+        if self.resume
+            && from == next
+            && then.settings_at(from).halt_after(run.charter, run.closed_before(from)).is_some()
+        {
+            return Err(Mistake::ScheduleIsOver);
+        }
+        version_3000::check_not_undone(&then, &added)?;
+        if !run.speaks_3001() {
+            added = version_3000::translate(run, from, &added)?;
+        }
+        run.charter.admits(&run.with(&added).list)?;
         if added.is_empty() { Err(Mistake::NoChange) } else { Ok(added) }
     }
 
-    /// The changes to a schedule of which so many `steps` will have been taken.
-    fn schedule(&self, before: Schedule, steps: u64) -> Result<Vec<Change>, Mistake> {
-        if let Some(epochs) = self.cool_down {
-            let rate = before.rate(steps.max(1));
-            let final_share = self.final_lr.unwrap_or(0.0) / rate;
-            let warmup_steps = before.warmup_steps.min(steps);
-            let decay = Decay::AfterStable { stable_steps: steps - warmup_steps, steps: epochs, final_share };
-            let changes = vec![Change::PeakRate(rate), Change::Curve { warmup_steps, decay }];
-            return if rate > 0.0 { Ok(changes) } else { Err(Mistake::ScheduleIsOver) };
-        }
-        let rate = self.lr.map(Change::PeakRate);
-        let has_fall = self.stable_epochs.or(self.decay_epochs).is_some() || self.final_lr.is_some();
-        if !has_fall && self.decay.is_none() && self.warmup_epochs.is_none() {
-            return Ok(Vec::from_iter(rate));
-        }
-        let shape = self.decay.unwrap_or(match before.decay {
-            Decay::None => Shape::None,
-            Decay::Linear { .. } | Decay::AfterStable { .. } => Shape::Linear,
-            Decay::Cosine { .. } => Shape::Cosine,
-        });
-        let fall = before.decay.fall();
-        let stable_steps = self.stable_epochs.or(fall.map(|(stable_steps, ..)| stable_steps)).unwrap_or(0);
-        let final_share = self.final_lr.map(|rate| rate / self.lr.unwrap_or(before.peak_rate));
-        let final_share = final_share.or(fall.map(|(.., share)| share)).unwrap_or(0.0);
-        let decay = match (shape, self.decay_epochs.or(fall.map(|(_, steps, _)| steps)), stable_steps) {
-            (Shape::None, ..) if !has_fall => Decay::None,
-            (Shape::None, ..) | (_, None, _) => return Err(Mistake::HalfADecay),
-            (Shape::Cosine, Some(steps), 0) => Decay::Cosine { steps, final_share },
-            (Shape::Cosine, ..) => return Err(Mistake::StableCosine),
-            (Shape::Linear, Some(steps), _) => Decay::linear(stable_steps, steps, final_share),
-        };
-        let warmup_steps = self.warmup_epochs.unwrap_or(before.warmup_steps);
-        Ok(rate.into_iter().chain([Change::Curve { warmup_steps, decay }]).collect())
+    pub fn cools_down(&self) -> bool {
+        self.cool_down.is_some()
     }
+
+    fn halt(&self) -> Option<Change> {
+        let halts = [(self.pause, Some(Halt::Paused)), (self.resume, None), (self.end, Some(Halt::Ended))];
+        let mut halts = halts.into_iter().chain([(self.close, Some(Halt::Closed))]);
+        halts.find_map(|(is_named, halt)| is_named.then_some(Change::Halt(halt)))
+    }
+
+    /// A change for each option, each after those that it depends on.
+    fn named(&self) -> Vec<Change> {
+        let cool_down =
+            self.cool_down.map(|steps| Change::CoolDown { steps, final_rate: self.final_lr.unwrap_or(0.0) });
+        let changes = [
+            self.lr.map(Change::PeakRate),
+            self.warmup_epochs.map(Change::WarmupSteps),
+            self.stable_epochs.filter(|&epochs| epochs == 0).map(Change::StableSteps),
+            self.decay.map(Change::Shape),
+            self.decay_epochs.map(Change::DecaySteps),
+            self.stable_epochs.filter(|&epochs| epochs > 0).map(Change::StableSteps),
+            cool_down.or(self.final_lr.map(Change::FinalRate)),
+            self.target_samples.map(|samples| Change::Target(Samples(samples))),
+            self.codec.map(Change::Codec),
+            (self.clip_norm.is_some() || self.no_clipping).then_some(Change::ClipNorm(self.clip_norm)),
+            self.checkpoint_every.map(Change::CheckpointEvery),
+            self.halt(),
+            self.upgrade.then_some(Change::Version(VERSION)),
+        ];
+        changes.into_iter().flatten().collect()
+    }
+}
+
+/// Those of the pending amendments that are meant. Each begins `soon`, and no later than what it withdraws.
+fn withdrawals(run: &Forecast, soon: Epoch, is_meant: impl Fn(Amendment) -> bool) -> Vec<Amendment> {
+    let meant = run.pending().filter(|&(_, it)| is_meant(it) && !matches!(it.change, Change::Version(_)));
+    meant.map(|(at, it)| Amendment { from: soon.min(it.from), change: Change::Withdraw(at) }).collect()
+}
+
+/// To name the old value for an amendment's epoch takes that back. Gives the withdrawals, in place of those of the `named`.
+fn take_back(run: &Forecast, soon: Epoch, named: &mut Vec<Amendment>) -> Vec<Amendment> {
+    let whole_curve: fn(Change, Change) -> bool = |one, other| one.is_of_curve() && other.is_of_curve();
+    let mut added = Vec::new();
+    for is_alike in [whole_curve, |one, other| discriminant(&one) == discriminant(&other)] {
+        for Amendment { from, change } in named.clone() {
+            let run = run.with(&added);
+            let withdrawn = withdrawals(&run, soon, |it| it.from == from && is_alike(it.change, change));
+            let rest = Vec::from_iter(named.iter().copied().filter(|it| !is_alike(it.change, change)));
+            let [meant, without] = [run.with(named), run.with(&withdrawn).with(&rest)].map(|it| it.settings_at(from));
+            // An earlier halt is no reason to keep a resume, which would lift it.
+            let is_resume = change == Change::Halt(None);
+            if !withdrawn.is_empty() && (is_resume || meant == without) {
+                added.extend(withdrawn);
+                *named = rest;
+            }
+        }
+    }
+    added
+}
+
+/// Checks that a change would do what it says to the settings `before` it, after so many `steps` of the schedule.
+pub fn check_fit(change: Change, before: Settings, steps: u64) -> Result<(), Mistake> {
+    let (schedule, rate) = (before.schedule, before.rate_after(steps));
+    match (change, schedule.decay) {
+        (Change::DecaySteps(_) | Change::FinalRate(_) | Change::StableSteps(1..), Decay::None) => {
+            Err(Mistake::HalfADecay)
+        }
+        (Change::StableSteps(1..), Decay::Cosine { .. })
+        | (Change::Shape(Shape::Cosine), Decay::AfterStable { stable_steps: 1.., .. }) => Err(Mistake::StableCosine),
+        (Change::FinalRate(rate), _) if rate > schedule.peak_rate => Err(AmendmentError::Curve.into()),
+        (Change::CoolDown { .. }, _) if rate == 0.0 => Err(Mistake::ScheduleIsOver),
+        (Change::CoolDown { final_rate, .. }, _) if final_rate > rate => Err(AmendmentError::Curve.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Checks that all that is pending fits as well `then` as it does `now`. What is new in it is for the epoch `from`.
+fn check_schedules(then: &Forecast, now: &Forecast, from: Epoch) -> Result<(), Mistake> {
+    let check = |run: &Forecast, epoch: Epoch| {
+        let (mut settings, steps) = (run.settings_at(Epoch(epoch.0 - 1)), run.steps_before(epoch));
+        for (_, Amendment { change, .. }) in run.pending().filter(|(_, it)| it.from == epoch) {
+            check_fit(change, settings, steps)?;
+            settings = settings.with(change, steps);
+        }
+        let is_whole = settings.schedule.decay.fall().is_none_or(|(_, steps, _)| steps != Shape::ENDLESS);
+        is_whole.then_some(()).ok_or(Mistake::HalfADecay)
+    };
+    for (_, Amendment { from: epoch, .. }) in then.pending().filter(|(_, it)| it.change.is_of_curve()) {
+        match check(then, epoch) {
+            Err(mistake) if epoch == from => return Err(mistake),
+            Err(mistake) if check(now, epoch).is_ok() => return Err(Mistake::Conflict(epoch, mistake.into())),
+            _ => {}
+        }
+    }
+    Ok(())
 }

@@ -1,9 +1,9 @@
 //! Settings and amendments in words, for `amend`, `sign` and `audit`.
 
-use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Footing, Halt, Onset, Seal, Settings};
+use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Halt, Seal, Settings};
 use swarmstep_tensor::{Codec, Decay};
 
-use super::changes::{closed_before, settings_at};
+use super::forecast::Forecast;
 
 /// A setting's name and its value.
 fn describe(change: Change) -> (&'static str, String) {
@@ -20,6 +20,15 @@ fn describe(change: Change) -> (&'static str, String) {
         Change::Halt(Some(Halt::Closed)) => ("the run", "closed".into()),
         Change::Version(0) => ("protocol version", "any".into()),
         Change::Version(version) => ("protocol version", format!("{version} or later")),
+        Change::WarmupSteps(steps) => ("warmup_epochs", steps.to_string()),
+        Change::StableSteps(steps) => ("stable_epochs", steps.to_string()),
+        Change::Shape(shape) => ("decay", shape.name().into()),
+        Change::DecaySteps(steps) => ("decay_epochs", steps.to_string()),
+        Change::FinalRate(rate) => ("final_lr", (rate as f32).to_string()),
+        Change::CoolDown { steps, final_rate } => {
+            ("schedule", format!("a cool-down to {} in {steps} epochs", final_rate as f32))
+        }
+        Change::Withdraw(_) => ("an amendment", "withdrawn".into()),
     }
 }
 
@@ -47,32 +56,86 @@ pub fn settings(charter: &Charter, seal: &Seal) -> Vec<String> {
     named.map(|(name, value)| format!("{name:<16}  {value}")).collect()
 }
 
-/// An amendment, with where it came into force if it has.
-pub fn entry((amendment, onset): (Amendment, Option<Onset>)) -> String {
-    let (name, value) = describe(amendment.change);
-    match onset {
-        Some(onset) => format!("since epoch {}, {name} is {value}", onset.epoch),
-        None => format!("from epoch {}, {name} will be {value}", amendment.from),
+/// The same for a change in this `list`. A withdrawal's name says what it withdraws.
+fn describe_in(list: &[Amendment], change: Change) -> (String, String) {
+    let (name, value) = describe(change);
+    match change {
+        Change::Withdraw(at) if at < list.len() => {
+            let (other, set) = describe(list[at].change);
+            (format!("the change for epoch {} ({other} {set})", list[at].from), value)
+        }
+        _ => (name.into(), value),
     }
+}
+
+/// An amendment of this `list` that has yet to begin.
+pub fn pending(list: &[Amendment], amendment: Amendment) -> String {
+    let (name, value) = describe_in(list, amendment.change);
+    format!("from epoch {}, {name} will be {value}", amendment.from)
+}
+
+/// Each of a seal's amendments, with where it came into force if it has.
+pub fn entries(charter: &Charter, course: &Course) -> Vec<String> {
+    let (list, all) = (course.amendments().list(), Vec::from_iter(course.entries()));
+    let line = |at: usize| {
+        let ((amendment, onset), from) = (all[at], list[at].from);
+        let (name, value) = describe_in(list, amendment.change);
+        let is_withdrawn = all.iter().any(|(other, since)| {
+            other.change == Change::Withdraw(at)
+                && onset.is_none_or(|it| since.is_some_and(|since| since.epoch <= it.epoch))
+        });
+        match onset {
+            _ if is_withdrawn => format!("withdrawn: {name} was to be {value} from epoch {from}"),
+            None => pending(list, amendment),
+            Some(_) if course.is_overtaken(charter, at) => {
+                format!("overtaken by a change for a later epoch: {name} was to be {value} from epoch {from}")
+            }
+            // It came late, or a rollback has undone the epoch at which it began.
+            Some(onset) if onset.epoch > from.next() => {
+                format!("since epoch {}, {name} is {value} (signed for epoch {from})", onset.epoch)
+            }
+            Some(onset) => format!("since epoch {}, {name} is {value}", onset.epoch),
+        }
+    };
+    (0..list.len()).map(line).collect()
 }
 
 /// Each value before and after, for somebody who has nothing else to go by.
 pub fn difference(charter: &Charter, earlier: &Amendments, added: &[Amendment]) -> String {
-    let line = |amendment: &Amendment| {
-        let (name, after) = describe(amendment.change);
-        let mut before = settings_at(charter, earlier.list(), amendment.from).values().into_iter().map(describe);
-        let (_, before) = before.find(|(other, _)| *other == name).expect("each change is of a setting");
-        format!("\n  from epoch {}, {name}: {before} -> {after}", amendment.from)
+    let earlier = earlier.list();
+    let line = |&Amendment { from, change }: &Amendment| {
+        let ((name, after), has_begun) = (describe_in(earlier, change), |at: usize| earlier[at].from <= from);
+        // What a cool-down makes of the schedule depends on its step, which only a seal says.
+        let is_cool_down = |at: usize| matches!(earlier[at].change, Change::CoolDown { .. });
+        let is_unknown = (change.is_of_curve() || matches!(change, Change::PeakRate(_)))
+            && Amendment::in_order(earlier, has_begun).into_iter().any(is_cool_down);
+        let before = match Settings::under(charter, earlier, |at| has_begun(at).then_some(0)).value_of(change) {
+            _ if is_unknown => "that of the cool-down".into(),
+            Some(value) => describe(value).1,
+            None if matches!(change, Change::Withdraw(_)) => "set".into(),
+            None => "none".into(),
+        };
+        format!("\n  from epoch {from}, {name}: {before} -> {after}")
     };
     format!("An amendment of {:?}:{}", charter.name, String::from_iter(added.iter().map(line)))
 }
 
 /// What they will do that their values do not show.
-pub fn consequences(charter: &Charter, footing: &Footing, added: &[Amendment]) -> Vec<String> {
-    let Some(&Amendment { from, .. }) = added.first() else { return Vec::new() };
-    let (before, closed) = (settings_at(charter, footing.amendments.list(), from), closed_before(footing, from));
-    let after = added.iter().map(|amendment| amendment.change).fold(before, Settings::with);
-    let (steps, mut lines) = (closed.saturating_add(charter.model.steps_before().schedule), Vec::new());
+pub fn consequences(run: &Forecast, added: &[Amendment]) -> Vec<String> {
+    let Some(&Amendment { from, .. }) = added.last() else { return Vec::new() };
+    let then = run.with(added);
+    let (before, after, steps) = (run.settings_at(from), then.settings_at(from), run.steps_before(from));
+    let is_alike =
+        |one: Change, other: Change| describe(one).0 == describe(other).0 || one.is_of_curve() && other.is_of_curve();
+    let later =
+        then.pending().filter(|(_, it)| it.from > from && added.iter().any(|new| is_alike(new.change, it.change)));
+    let mut lines = Vec::from_iter(later.map(|(_, it)| format!("It is still set that {}.", pending(&then.list, it))));
+    if run.halt().is_none()
+        && from > run.run_epoch.next().next()
+        && before.schedule.last_step().is_some_and(|last| last < steps)
+    {
+        lines.push("THE RUN ENDS BEFORE THAT EPOCH, when its schedule is over, so this may never begin.".into());
+    }
     if before.schedule != after.schedule {
         let [old, new] = [before, after].map(|it| it.schedule.rate(steps.saturating_add(1)) as f32);
         lines.push(format!("The rate of epoch {from} will be {new}, where it would have been {old}."));

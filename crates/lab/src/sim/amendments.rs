@@ -54,7 +54,9 @@ impl Due {
         if list.len() < self.amendments || !samples.is_none_or(is_allowed) {
             return Err(Breach::AgainstAmendments(child.hash()));
         }
-        let next = Settings::under(charter, list.iter().copied().filter(|it| it.from <= child.epoch.next()));
+        // Only a cool-down depends on the step at which it began, and only that is taken from the seal.
+        let began = Vec::from_iter(child.course().entries().map(|(_, onset)| onset.map_or(0, |it| it.closed)));
+        let next = Settings::under(charter, list, |at| (list[at].from <= child.epoch.next()).then_some(began[at]));
         Ok(Self { amendments: list.len(), last: if samples.is_some() { self.next } else { self.last }, next })
     }
 }

@@ -14,7 +14,7 @@ use super::file::{self, CHARTER_FILE};
 static RAISING: Mutex<()> = Mutex::new(());
 
 /// Raises the folder to this format, if it has an older one.
-pub(super) fn raise(folder: &Path, format: u32) -> Result<(), FolderError> {
+pub(crate) fn raise(folder: &Path, format: u32) -> Result<(), FolderError> {
     let _alone = RAISING.lock().unwrap_or_else(PoisonError::into_inner);
     let path = folder.join(CHARTER_FILE);
     let raised = file::read(&path)?.and_then(|bytes| SignedCharter::raise_format(&bytes, format));
@@ -31,5 +31,8 @@ pub(super) fn raise_around(entry: &Path, format: u32) -> io::Result<()> {
 
 /// The same, but only if older programs cannot read this seal.
 pub(super) fn raise_for_seal(entry: &Path, seal: &UncheckedSeal) -> io::Result<()> {
+    if seal.proposal.needs_format_6() {
+        return raise_around(entry, 6);
+    }
     if seal.proposal.needs_format_5() { raise_around(entry, 5) } else { Ok(()) }
 }

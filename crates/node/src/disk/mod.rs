@@ -28,7 +28,7 @@ mod error;
 pub(crate) mod file;
 mod first_weights;
 mod folder;
-mod format;
+pub(crate) mod format;
 mod home;
 mod jotting;
 pub(crate) mod last_epoch;

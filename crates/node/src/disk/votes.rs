@@ -136,16 +136,12 @@ fn split_record(log: &[u8]) -> Option<(&[u8], &[u8])> {
 /// Makes older programs refuse the folder if one of these records has a proof that they cannot read. They would take it
 /// for a torn one, and cut the log off there or vote as a new peer.
 fn raise_format_for<'a>(folder: &Path, records: impl IntoIterator<Item = &'a Anchor>) -> Result<(), FolderError> {
-    let is_old = |it: &Anchor| {
-        matches!(
-            it.proof,
-            Proof::Charter | Proof::Organiser(_) | Proof::Votes(_) | Proof::Founder(_) | Proof::Overruled(_)
-        )
+    let needed = |it: &Anchor| match &it.proof {
+        Proof::Charter | Proof::Organiser(_) | Proof::Votes(_) | Proof::Founder(_) | Proof::Overruled(_) => None,
+        Proof::Amendments(amendments) => Some(amendments.folder_format()),
+        _ => Some(5),
     };
-    if records.into_iter().all(is_old) {
-        return Ok(());
-    }
-    format::raise(folder, 5)
+    records.into_iter().filter_map(needed).max().map_or(Ok(()), |needed| format::raise(folder, needed))
 }
 
 pub(crate) struct Votes {

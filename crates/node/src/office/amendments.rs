@@ -5,7 +5,7 @@ use swarmstep_trust::{Approval, Request};
 
 use super::{Office, OfficeError};
 use crate::Ed25519Verifier;
-use crate::disk::{FolderError, file};
+use crate::disk::{FolderError, file, format};
 
 const AMENDMENTS_FILE: &str = "amendments";
 
@@ -33,6 +33,7 @@ impl Office {
     pub(super) fn approve_amendments(&self, request: &Request) -> Result<Approval, OfficeError> {
         let approval = self.organiser.approve(request, 0, &Default::default());
         let signed = request.signed_amendments(&self.charter().run(), &approval).expect("they have just been signed");
+        format::raise(&self.folder, signed.folder_format())?;
         file::write(&self.folder.join(AMENDMENTS_FILE), &file::checksummed(&signed))?;
         Ok(approval)
     }

@@ -483,9 +483,11 @@ impl Drop for Watcher {
 /// Until the schedule reaches 0, or an amendment ends the run.
 fn epochs_left(tip: &Seal, charter: &Arc<Charter>) -> Option<u64> {
     let by_schedule = tip.next_charter(charter).model.last_step().map(|last| last.saturating_sub(tip.closed));
-    let pending = tip.course().entries().filter(|(_, onset)| onset.is_none()).map(|(amendment, _)| amendment);
-    let ends = pending.filter(|it| matches!(it.change, Change::Halt(halt) if halt >= Some(Halt::Ended)));
-    let by_amendments = ends.map(|end| end.from.0.saturating_sub(tip.epoch.next().0));
+    let halts = tip.course().pending().filter(|it| matches!(it.change, Change::Halt(_)));
+    // Of two for one epoch, the later counts.
+    let halts = std::collections::BTreeMap::from_iter(halts.map(|it| (it.from, it.change)));
+    let ends = halts.into_iter().filter(|(_, it)| matches!(*it, Change::Halt(halt) if halt >= Some(Halt::Ended)));
+    let by_amendments = ends.map(|(from, _)| from.0.saturating_sub(tip.epoch.next().0));
     by_amendments.chain(by_schedule).chain((tip.halt() >= Some(Halt::Ended)).then_some(0)).min()
 }
 

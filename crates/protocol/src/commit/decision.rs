@@ -46,7 +46,7 @@ pub(crate) fn skip_to(cx: &Context, leader: &RoundLeader, parent: &Seal) -> Opti
         Some(_) if held_back && mark > parent.epoch.next() && leader.age(cx) < YOUNG => Some(mark),
         None if spent => Some(parent.epoch.next()),
         _ => must_amend(cx, leader, parent).then(|| {
-            let resumed = parent.course().resumes_at().map_or(mark, |from| Epoch(from.0 - 1));
+            let resumed = parent.course().resumes_at(&cx.charter).map_or(mark, |from| Epoch(from.0 - 1));
             resumed.min(anchor.skip_limit(parent)).max(parent.epoch.next())
         }),
     }
@@ -60,7 +60,8 @@ fn must_amend(cx: &Context, leader: &RoundLeader, parent: &Seal) -> bool {
     // Trainers that hang are always forecast to need as long again.
     let is_far = leader.outlook().within().is_some_and(|within| within > AMENDMENT_PATIENCE.max(leader.age(cx) / 2));
     let is_idle = sealed.halt().is_some() || is_far || leader.lacks_forecast_for(cx) > DISTANT;
-    let is_due = in_force(&due) != in_force(sealed) || is_idle && due != *sealed || sealed.resumes_at().is_some();
+    let is_due =
+        in_force(&due) != in_force(sealed) || is_idle && due != *sealed || sealed.resumes_at(&cx.charter).is_some();
     is_due && leader.may_skip_by_choice(cx)
 }
 

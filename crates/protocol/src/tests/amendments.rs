@@ -104,3 +104,14 @@ fn a_run_ends_at_the_step_whose_rate_is_zero() {
     let expected = [(1.0, None, false), (1.0, None, false), (0.5, None, false), (0.0, Some(Halt::Ended), true)];
     assert_eq!(Vec::from_iter(told), expected);
 }
+
+#[test]
+fn a_halted_run_skips_to_a_resume_but_not_to_one_that_took_a_later_halt_back() {
+    let (end, resume) = (Change::Halt(Some(Halt::Ended)), Change::Halt(None));
+    let of_3000 = crate::Charter { clauses: Default::default(), ..(**CHARTER).clone() };
+    let resumes_at =
+        |list: &[_]| crate::Course::default().next(&of_3000, &signed(list), Epoch(4), 4).resumes_at(&of_3000);
+    assert_eq!(resumes_at(&[(5000, end), (5, end), (5000, resume)]), None);
+    assert_eq!(resumes_at(&[(5000, end), (5, end), (9, resume), (5000, resume)]), Some(Epoch(9)));
+    assert_eq!(resumes_at(&[(9, resume), (5, end)]), None);
+}

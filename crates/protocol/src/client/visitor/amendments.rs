@@ -50,6 +50,12 @@ impl Visitor {
         Some(Footing { head, amendments: self.amending.newest.clone(), run_epoch: self.survey.run_epoch() })
     }
 
+    /// Has the next [`footing`](Self::footing) rest on a head that is asked for after this.
+    pub fn forget_head(&mut self) {
+        self.amending.head = None;
+        self.survey.hurry();
+    }
+
     /// Begins to hand signed amendments to every peer in reach that lacks them.
     pub fn deliver_amendments(&mut self, amendments: Amendments) {
         self.amending.delivering = amendments;

@@ -3,12 +3,14 @@
 //! The organiser signs the whole list each time, so one signature proves all of it, and a list that is replayed adds nothing.
 //! [`Course`](crate::Course) says when each comes into force.
 
+use std::collections::BTreeSet;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Codec, Decay, Hash, Schedule};
+use swarmstep_tensor::{Codec, Decay, Hash};
 
-use super::Charter;
+use super::{Charter, Settings, Shape};
 use crate::types::bounded;
 use crate::types::ids::{Epoch, PeerKey, Samples};
 use crate::types::keys::{Signature, Verifier};
@@ -33,11 +35,11 @@ pub enum Halt {
 pub enum Change {
     /// The highest rate of the schedule.
     PeakRate(f64),
-    /// The rest of the schedule. Its steps still count from the run's first.
+    /// The rest of the schedule, all at once, as version 3000 has it. Its steps still count from the run's first.
     Curve {
-        /// See [`Schedule::warmup_steps`].
+        /// See [`Schedule::warmup_steps`](swarmstep_tensor::Schedule::warmup_steps).
         warmup_steps: u64,
-        /// See [`Schedule::decay`].
+        /// See [`Schedule::decay`](swarmstep_tensor::Schedule::decay).
         decay: Decay,
     },
     /// See [`Charter::target`].
@@ -52,6 +54,25 @@ pub enum Change {
     Halt(Option<Halt>),
     /// The [`VERSION`](crate::VERSION) that every peer must have. What that version does differently begins here.
     Version(u32),
+    /// See [`Schedule::warmup_steps`](swarmstep_tensor::Schedule::warmup_steps).
+    WarmupSteps(u64),
+    /// How long the rate stays at its peak before a linear decay.
+    StableSteps(u64),
+    /// The shape of the decay.
+    Shape(Shape),
+    /// How long the decay takes.
+    DecaySteps(u64),
+    /// The rate after the decay.
+    FinalRate(f64),
+    /// The rate falls in a straight line, from the step at which this comes into force and the rate that it has there.
+    CoolDown {
+        /// How many steps the fall takes.
+        steps: u64,
+        /// The rate after it.
+        final_rate: f64,
+    },
+    /// The amendment at this place in the list, counted from 0, no longer counts.
+    Withdraw(usize),
 }
 
 /// One change, and the first epoch that it is meant for.
@@ -64,11 +85,24 @@ pub struct Amendment {
 }
 
 impl Amendment {
-    /// The changes of some amendments, given in the order of signing, in the order in which they apply.
-    pub(crate) fn in_order(amendments: impl IntoIterator<Item = Self>) -> impl Iterator<Item = Change> {
-        let mut amendments = Vec::from_iter(amendments);
-        amendments.sort_by_key(|amendment| amendment.from);
-        amendments.into_iter().map(|amendment| amendment.change)
+    /// The places in a `list` of those that count, in the order in which they apply. One counts if it `has_begun`, and no
+    /// withdrawal of it has. The order does not depend on when they began, so a rollback leaves it as it is.
+    pub fn in_order(list: &[Self], has_begun: impl Fn(usize) -> bool) -> Vec<usize> {
+        let mut places = BTreeSet::from_iter((0..list.len()).filter(|&at| has_begun(at)));
+        for at in places.clone() {
+            if let Change::Withdraw(other) = list[at].change {
+                places.remove(&at);
+                places.remove(&other);
+            }
+        }
+        let mut places = Vec::from_iter(places);
+        places.sort_by_key(|&at| list[at].from);
+        places
+    }
+
+    /// Whether both are of one setting, and for one epoch.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.from == other.from && discriminant(&self.change) == discriminant(&other.change)
     }
 }
 
@@ -99,6 +133,7 @@ impl Change {
     pub fn check(self, charter: &Charter) -> Result<(), AmendmentError> {
         let most_samples = charter.rows.map_or(u64::MAX, |rows| rows / Charter::fewest_rows(Samples(1)));
         let most_samples = most_samples.min(Charter::MAX_TARGET.0);
+        let is_rate = |rate: f64| (0.0..f64::INFINITY).contains(&rate);
         let (is_sound, error) = match self {
             Self::PeakRate(rate) => (rate > 0.0 && charter.model.bears_rate(rate), AmendmentError::Rate),
             Self::Curve { decay, .. } => (decay.is_valid(), AmendmentError::Curve),
@@ -106,9 +141,22 @@ impl Change {
             Self::Codec(Codec::Fitted { .. }) => (charter.model.steps_at_owners(), AmendmentError::Codec),
             Self::ClipNorm(Some(norm)) => (norm > 0.0 && norm.is_finite(), AmendmentError::ClipNorm),
             Self::CheckpointEvery(epochs) => (epochs > 0, AmendmentError::CheckpointEvery),
+            Self::DecaySteps(steps) => (steps > 0, AmendmentError::Curve),
+            Self::FinalRate(rate) => (is_rate(rate), AmendmentError::Curve),
+            Self::CoolDown { steps, final_rate } => (steps > 0 && is_rate(final_rate), AmendmentError::Curve),
+            Self::WarmupSteps(_) | Self::StableSteps(_) | Self::Shape(_) | Self::Withdraw(_) => return Ok(()),
             Self::Codec(_) | Self::ClipNorm(None) | Self::Halt(_) | Self::Version(_) => return Ok(()),
         };
         is_sound.then_some(()).ok_or(error)
+    }
+
+    /// Whether it is of the schedule's course, as opposed to its peak or another setting.
+    pub fn is_of_curve(self) -> bool {
+        use Change::*;
+        matches!(
+            self,
+            Curve { .. } | WarmupSteps(_) | StableSteps(_) | Shape(_) | DecaySteps(_) | FinalRate(_) | CoolDown { .. }
+        )
     }
 }
 
@@ -134,6 +182,16 @@ impl Amendments {
     /// Oldest first.
     pub fn list(&self) -> &[Amendment] {
         &self.list
+    }
+
+    /// The oldest format of a folder that can hold it.
+    pub fn folder_format(&self) -> u32 {
+        let is_of_3001 = |amendment: &Amendment| match amendment.change {
+            Change::Curve { .. } => false,
+            Change::Withdraw(_) => true,
+            other => other.is_of_curve(),
+        };
+        if self.list.iter().any(is_of_3001) { 6 } else { 5 }
     }
 
     /// Whether it has all of `earlier`, and so was signed with those in mind.
@@ -210,68 +268,5 @@ impl Charter {
         charter.model = charter.model.rescheduled(before.schedule, number, schedule);
         (charter.clauses.clip_norm, charter.clauses.amended) = (clip_norm, Some(Amended { original, version }));
         Arc::new(charter)
-    }
-}
-
-/// All that an amendment can change.
-#[derive(Clone, Copy, Debug, PartialEq)]
-#[allow(missing_docs)] // See `Change`.
-pub struct Settings {
-    pub schedule: Schedule,
-    pub target: Samples,
-    pub codec: Codec,
-    pub clip_norm: Option<f64>,
-    pub checkpoint_every: u64,
-    pub halt: Option<Halt>,
-    pub version: u32,
-}
-
-impl Settings {
-    /// Those with which the run began.
-    pub fn of(charter: &Charter) -> Self {
-        let &Charter { ref model, target, codec, checkpoint_every, ref clauses, .. } = charter.original();
-        let (schedule, clip_norm) = (*model.schedule(), clauses.clip_norm);
-        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version: clauses.version }
-    }
-
-    /// The settings once these amendments, in the order of signing, are in force.
-    pub fn under(charter: &Charter, amendments: impl IntoIterator<Item = Amendment>) -> Self {
-        Amendment::in_order(amendments).fold(Self::of(charter), Self::with)
-    }
-
-    /// Each of them, as the change that would set it.
-    pub fn values(self) -> [Change; 8] {
-        let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
-        [
-            Change::PeakRate(peak_rate),
-            Change::Curve { warmup_steps, decay },
-            Change::Target(self.target),
-            Change::Codec(self.codec),
-            Change::ClipNorm(self.clip_norm),
-            Change::CheckpointEvery(self.checkpoint_every),
-            Change::Halt(self.halt),
-            Change::Version(self.version),
-        ]
-    }
-
-    /// The same after one change.
-    pub fn with(mut self, change: Change) -> Self {
-        match change {
-            Change::PeakRate(rate) => self.schedule.peak_rate = rate,
-            Change::Curve { warmup_steps, decay } => self.schedule = Schedule { warmup_steps, decay, ..self.schedule },
-            Change::Target(target) => self.target = target,
-            Change::Codec(codec) => self.codec = codec,
-            Change::ClipNorm(norm) => self.clip_norm = norm,
-            Change::CheckpointEvery(epochs) => self.checkpoint_every = epochs,
-            Change::Halt(halt) => self.halt = halt,
-            Change::Version(version) => self.version = self.version.max(version),
-        }
-        self
-    }
-
-    /// Why a run with these settings takes no further step after `closed` of them, if it does not.
-    pub fn halt_after(&self, charter: &Charter, closed: u64) -> Option<Halt> {
-        let steps = closed.saturating_add(charter.model.steps_before().schedule);
-        self.halt.max(self.schedule.last_step().is_some_and(|last| steps >= last).then_some(Halt::Ended))
     }
 }

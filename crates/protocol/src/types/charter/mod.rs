@@ -2,6 +2,7 @@
 
 mod amendments;
 mod clauses;
+mod settings;
 pub(crate) mod uploads;
 
 use std::fmt;
@@ -9,8 +10,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 
-pub use self::amendments::{Amended, Amendment, AmendmentError, Amendments, Change, Halt, MAX_AMENDMENTS, Settings};
+pub use self::amendments::{Amended, Amendment, AmendmentError, Amendments, Change, Halt, MAX_AMENDMENTS};
 pub use self::clauses::Clauses;
+pub use self::settings::{Settings, Shape};
 use super::ids::{PeerKey, Samples};
 use super::payload::{Manifest, Payload};
 use super::weight::Amount;

@@ -20,7 +20,7 @@ pub struct Onset {
     pub closed: u64,
 }
 
-/// See the [module](self).
+/// The amendments that a seal knows of, the epoch from which each holds, and whether the run has halted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Course {
     amendments: Amendments,
@@ -47,22 +47,56 @@ impl Course {
         self.halt
     }
 
-    /// The epoch from which the organiser's last word lets the run go on, if it is halted before that. So it is on a branch that
+    /// Those whose epoch has yet to come and that are not withdrawn, in the order in which they will apply.
+    pub fn pending(&self) -> impl Iterator<Item = Amendment> {
+        let places = Amendment::in_order(self.amendments.list(), |_| true).into_iter();
+        places.filter(|&at| self.onsets[at].is_none()).map(|at| self.amendments.list()[at])
+    }
+
+    /// The epoch from which the organiser has let the run go on, if it is halted before that. So it is on a branch that
     /// hears of a pause and of its end together. No update will get it there.
-    pub(crate) fn resumes_at(&self) -> Option<Epoch> {
-        let (last, onset) = self.entries().filter(|(it, _)| matches!(it.change, Change::Halt(_))).last()?;
-        (self.halt.is_some() && last.change == Change::Halt(None) && onset.is_none()).then_some(last.from)
+    pub fn resumes_at(&self, charter: &Charter) -> Option<Epoch> {
+        self.halt?;
+        let list = self.amendments.list();
+        let mut halts = Amendment::in_order(list, |_| true);
+        halts.retain(|&at| matches!(list[at].change, Change::Halt(_)));
+        let (resumes, stops): (Vec<_>, Vec<_>) =
+            halts.into_iter().partition(|&at| list[at].change == Change::Halt(None));
+        // Version 3000 has no withdrawal, and takes a halt back by a resume for the same epoch.
+        let takes_back = |at: usize| {
+            !charter.original().speaks_3001() && stops.iter().any(|&stop| stop < at && list[stop].from == list[at].from)
+        };
+        let last = resumes.into_iter().filter(|&at| !takes_back(at)).max()?;
+        let is_last_word = stops.iter().all(|&stop| stop < last || list[stop].from > list[last].from);
+        (is_last_word && self.onsets[last].is_none()).then_some(list[last].from)
     }
 
     /// The settings of update `number` in its seal's history, or of the next.
     pub fn settings(&self, charter: &Charter, number: u64) -> Settings {
-        self.changes(number).fold(Settings::of(charter), Settings::with)
+        Settings::under(charter, self.amendments.list(), |at| self.began_before(at, number))
     }
 
     /// The changes that lead to those, in the order in which they apply.
     pub fn changes(&self, number: u64) -> impl Iterator<Item = Change> {
-        let in_force = self.entries().filter(move |(_, onset)| onset.is_some_and(|onset| onset.closed < number));
-        Amendment::in_order(in_force.map(|(amendment, _)| amendment))
+        let list = self.amendments.list();
+        Amendment::in_order(list, |at| self.began_before(at, number).is_some()).into_iter().map(|at| list[at].change)
+    }
+
+    fn began_before(&self, at: usize, number: u64) -> Option<u64> {
+        self.onsets[at].map(|onset| onset.closed).filter(|&closed| closed < number)
+    }
+
+    /// Whether the amendment at this place began too late to give its value, since one for a later epoch counts over it.
+    pub fn is_overtaken(&self, charter: &Charter, at: usize) -> bool {
+        let (list, Some(onset)) = (self.amendments.list(), self.onsets[at]) else { return false };
+        let order = Amendment::in_order(list, |other| self.onsets[other].is_some_and(|it| it.epoch <= onset.epoch));
+        let mut as_last = order.clone();
+        as_last.sort_by_key(|&other| other >= at && list[other].from == list[at].from);
+        let [value, meant] = [order, as_last].map(|places| {
+            let changes = places.into_iter().filter_map(|other| Some((list[other].change, self.onsets[other]?.closed)));
+            Settings::after(charter, changes).value_of(list[at].change)
+        });
+        value != meant
     }
 
     /// The charter with those settings.

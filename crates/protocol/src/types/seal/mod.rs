@@ -206,6 +206,11 @@ impl UncheckedProposal {
             || self.0.body.eras.course != Course::default()
     }
 
+    /// Whether it has amendments that only programs that know folder format 6 can read.
+    pub fn needs_format_6(&self) -> bool {
+        self.0.body.eras.course.amendments().folder_format() >= 6
+    }
+
     /// Checks all that can be checked without the votes or the parent.
     pub fn check(self, charter: &Charter, organiser: &PeerKey, verifier: &dyn Verifier) -> Result<Proposal, SealError> {
         self.0.facts.get_or_init(|| self.facts(charter, organiser, verifier)).as_ref().map_err(|error| *error)?;

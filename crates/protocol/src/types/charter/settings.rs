@@ -1,0 +1,151 @@
+//! The settings that amendments can change, and what each change does to them.
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::{Codec, Decay, Schedule};
+
+use super::{Amendment, Change, Charter, Halt};
+use crate::types::ids::Samples;
+
+/// How the rate falls after the warm-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)] // See `Decay`.
+pub enum Shape {
+    None,
+    Linear,
+    Cosine,
+}
+
+impl Shape {
+    /// The length of a decay that has been given a shape, and no length yet.
+    pub const ENDLESS: u64 = u64::MAX;
+
+    /// That of a decay.
+    pub fn of(decay: Decay) -> Self {
+        match decay {
+            Decay::None => Self::None,
+            Decay::Linear { .. } | Decay::AfterStable { .. } => Self::Linear,
+            Decay::Cosine { .. } => Self::Cosine,
+        }
+    }
+
+    /// As a run's file has it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::Linear => "linear",
+            Self::Cosine => "cosine",
+        }
+    }
+}
+
+/// All that an amendment can change.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(missing_docs)] // See `Change`.
+pub struct Settings {
+    pub schedule: Schedule,
+    pub target: Samples,
+    pub codec: Codec,
+    pub clip_norm: Option<f64>,
+    pub checkpoint_every: u64,
+    pub halt: Option<Halt>,
+    pub version: u32,
+}
+
+impl Settings {
+    /// Those with which the run began.
+    pub fn of(charter: &Charter) -> Self {
+        let &Charter { ref model, target, codec, checkpoint_every, ref clauses, .. } = charter.original();
+        let (schedule, clip_norm) = (*model.schedule(), clauses.clip_norm);
+        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version: clauses.version }
+    }
+
+    /// The settings under those of a `list` that have begun. `began` says after how many updates the one at a place did.
+    pub fn under(charter: &Charter, list: &[Amendment], began: impl Fn(usize) -> Option<u64>) -> Self {
+        let places = Amendment::in_order(list, |at| began(at).is_some());
+        Self::after(charter, places.into_iter().filter_map(|at| Some((list[at].change, began(at)?))))
+    }
+
+    /// The settings after these changes, each of which began after so many updates.
+    pub(crate) fn after(charter: &Charter, changes: impl Iterator<Item = (Change, u64)>) -> Self {
+        let steps = |closed: u64| closed.saturating_add(charter.model.steps_before().schedule);
+        changes.fold(Self::of(charter), |settings, (change, closed)| settings.with(change, steps(closed)))
+    }
+
+    /// Each of them, as the change that would set it.
+    pub fn values(self) -> [Change; 8] {
+        let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
+        [
+            Change::PeakRate(peak_rate),
+            Change::Curve { warmup_steps, decay },
+            Change::Target(self.target),
+            Change::Codec(self.codec),
+            Change::ClipNorm(self.clip_norm),
+            Change::CheckpointEvery(self.checkpoint_every),
+            Change::Halt(self.halt),
+            Change::Version(self.version),
+        ]
+    }
+
+    /// The value of the setting that a `change` is of, if it has one.
+    pub fn value_of(self, change: Change) -> Option<Change> {
+        let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
+        match change {
+            Change::WarmupSteps(_) => Some(Change::WarmupSteps(warmup_steps)),
+            Change::StableSteps(_) => Some(Change::StableSteps(decay.fall().map_or(0, |(stable, ..)| stable))),
+            Change::Shape(_) => Some(Change::Shape(Shape::of(decay))),
+            Change::DecaySteps(_) => decay.fall().map(|(_, steps, _)| Change::DecaySteps(steps)),
+            Change::FinalRate(_) => decay.fall().map(|(.., share)| Change::FinalRate(share * peak_rate)),
+            Change::CoolDown { .. } => Some(Change::Curve { warmup_steps, decay }),
+            _ => self.values().into_iter().find(|it| std::mem::discriminant(it) == std::mem::discriminant(&change)),
+        }
+    }
+
+    /// The same after one change, which begins when so many steps of the schedule have been `taken`. Any change can follow any
+    /// other: a key that the decay's shape lacks is left out, and the final rate is never above the peak.
+    pub fn with(mut self, change: Change, taken: u64) -> Self {
+        let Schedule { mut peak_rate, mut warmup_steps, decay } = self.schedule;
+        let (mut stable_steps, mut steps, mut final_share) = decay.fall().unwrap_or((0, Shape::ENDLESS, 0.0));
+        let mut shape = Shape::of(decay);
+        match change {
+            Change::PeakRate(rate) => peak_rate = rate,
+            Change::Curve { warmup_steps, decay } => {
+                return Self { schedule: Schedule { peak_rate, warmup_steps, decay }, ..self };
+            }
+            Change::Target(target) => self.target = target,
+            Change::Codec(codec) => self.codec = codec,
+            Change::ClipNorm(norm) => self.clip_norm = norm,
+            Change::CheckpointEvery(epochs) => self.checkpoint_every = epochs,
+            Change::Halt(halt) => self.halt = halt,
+            Change::Version(version) => self.version = self.version.max(version),
+            Change::WarmupSteps(new) => warmup_steps = new,
+            Change::StableSteps(new) => stable_steps = new,
+            Change::Shape(new) => shape = new,
+            Change::DecaySteps(new) => steps = new,
+            Change::FinalRate(rate) => final_share = (rate / peak_rate).min(1.0),
+            Change::CoolDown { steps: length, final_rate } if self.rate_after(taken) > 0.0 => {
+                (peak_rate, warmup_steps) = (self.rate_after(taken), warmup_steps.min(taken));
+                (shape, stable_steps, steps) = (Shape::Linear, taken - warmup_steps, length);
+                final_share = (final_rate / peak_rate).min(1.0);
+            }
+            Change::CoolDown { .. } | Change::Withdraw(_) => {}
+        }
+        let decay = match shape {
+            Shape::None => Decay::None,
+            Shape::Linear => Decay::linear(stable_steps, steps, final_share),
+            Shape::Cosine => Decay::Cosine { steps, final_share },
+        };
+        Self { schedule: Schedule { peak_rate, warmup_steps, decay }, ..self }
+    }
+
+    /// Where the rate is when so many steps of the schedule have been `taken`. A cool-down falls from there.
+    pub fn rate_after(&self, taken: u64) -> f64 {
+        self.schedule.rate(taken.max(1))
+    }
+
+    /// Why a run with these settings takes no further step after `closed` of them, if it does not.
+    pub fn halt_after(&self, charter: &Charter, closed: u64) -> Option<Halt> {
+        let steps = closed.saturating_add(charter.model.steps_before().schedule);
+        self.halt.max(self.schedule.last_step().is_some_and(|last| steps >= last).then_some(Halt::Ended))
+    }
+}
