@@ -89,6 +89,7 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
         None if skipped > 0 => writeln!(out, "  schedule  begins at its epoch {}", skipped + 1)?,
         None => {}
     }
+    founded.differences.iter().try_for_each(|difference| writeln!(out, "  changed   {difference}"))?;
     match charter.staleness.epochs() {
         0 => writeln!(out, "  staleness 0: every gradient is of the newest weights, as on one machine")?,
         epochs => writeln!(out, "  staleness {epochs}: gradients may be a step old, so that machines do not idle")?,

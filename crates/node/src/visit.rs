@@ -2,6 +2,8 @@
 //!
 //! It reads a peer's folder, but neither takes its lock nor changes its files, so it works beside a running peer.
 
+mod follow;
+
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,7 +11,7 @@ use std::time::Duration;
 
 use swarmstep_protocol::{
     Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch,
-    Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal, Repeat, Seal,
+    Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, Seal,
     SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
@@ -18,6 +20,7 @@ use swarmstep_trust::{Invitation, Name, Place, Revocation, SignedCharter};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval};
 
+pub use self::follow::Next;
 use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::disk::{self, Addresses, Dossier, FolderError};
@@ -363,16 +366,6 @@ impl Visit {
             let head = visitor.are_amendments_anchored().and_then(|_| visitor.head().cloned());
             (head.is_some() || clock.now() - worked_at > patience).then_some(head)
         })
-    }
-
-    /// Waits until the newest saved checkpoint is one that `is_wanted`. `None` if the run has ended on another.
-    pub fn next_saved(&mut self, is_wanted: impl Fn(Rank) -> bool) -> Result<Option<Rank>, FetchError> {
-        let saved = self.until(|visitor| match visitor.saved() {
-            Some(saved) if is_wanted(saved) => Some(Ok(Some(saved))),
-            Some(saved) if visitor.has_ended_after(saved.closed) => Some(Ok(None)),
-            _ => visitor.is_deserted().then_some(Err(VisitError::NoAnswer)),
-        });
-        Ok(saved??)
     }
 
     fn finish_progress(&mut self) {

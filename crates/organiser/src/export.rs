@@ -10,10 +10,12 @@ use swarmstep_node::visit::Fetched;
 use swarmstep_protocol::Epoch;
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::weights::{
-    self, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, SCHEDULE_STEPS_KEY, STEPS_KEY, Slots,
+    self, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, SCHEDULE_STEPS_KEY, SETTINGS_KEY, STEPS_KEY, Slots,
 };
 use swarmstep_tensor::{Chunk, Hash, Model};
 use tempfile::NamedTempFile;
+
+use crate::in_force::InForce;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
 const RUN_KEY: &str = "\"swarmstep.run\":\"";
@@ -96,6 +98,7 @@ impl Destination {
         let epoch = seal.epoch.max(charter.clauses.first_epoch);
         let mut metadata = facts(charter.id(), &charter.model, (epoch, seal.closed), seal.hash(), seal.state_root());
         metadata.insert("swarmstep.era".into(), first.body.id.era.to_string());
+        metadata.insert(SETTINGS_KEY.into(), serde_json::json!(InForce::after(charter, seal)).to_string());
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }

@@ -20,6 +20,8 @@ pub struct Founded {
     pub resumed: Option<StepsBefore>,
     /// See [`Recipe::schedule_reached`].
     pub schedule_reached: Option<u64>,
+    /// See [`Recipe::differences`].
+    pub differences: Vec<String>,
     /// See [`Recipe::fixed_by_weights`].
     pub fixed_by_weights: Vec<String>,
     /// See [`Recipe::volunteers`].
@@ -60,8 +62,16 @@ pub fn init(
     if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
         return Err(InitError::Taken(taken.clone()));
     }
-    let Recipe { mut charter, rendezvous, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers } =
-        Recipe::load(recipe)?;
+    let Recipe {
+        mut charter,
+        rendezvous,
+        initial_state,
+        resumed,
+        schedule_reached,
+        differences,
+        fixed_by_weights,
+        volunteers,
+    } = Recipe::load(recipe)?;
     let secret = rand::random();
     charter.founder = public_key(secret);
     charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
@@ -78,6 +88,7 @@ pub fn init(
         charter,
         resumed,
         schedule_reached,
+        differences,
         fixed_by_weights,
         volunteers,
         key_file,

@@ -3,6 +3,7 @@
 mod choice;
 mod estimate;
 mod export;
+mod in_force;
 mod init;
 mod recipe;
 

@@ -24,7 +24,7 @@ mod types;
 mod wire;
 
 pub use crate::client::{
-    Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy,
+    Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, RunEnd, Stakes, StateCopy,
     Unanchored, VisitError, Visitor, Wish, warrant_for,
 };
 pub use crate::finality::READ_PATIENCE;

@@ -3,6 +3,7 @@
 //! A run begins from such a file and ends in one. The format cannot say which tensors are tied or must not be trained,
 //! so entries of its metadata do, each in JSON. Others say what a run needs to go on with the optimizer's slots.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufWriter, Write};
 
@@ -33,6 +34,14 @@ pub const STEPS_KEY: &str = "swarmstep.steps";
 pub const EPOCH_KEY: &str = "swarmstep.epoch";
 /// `true` if a run that begins from it goes on at that epoch, unless its organiser says otherwise.
 pub const RESUME_KEY: &str = "swarmstep.resume";
+/// The settings that were in force in the run that it is from. The organiser's crate gives them their form.
+pub const SETTINGS_KEY: &str = "swarmstep.settings";
+/// The text of [`BASE_TENSOR`], in a file that has only the names of a `state_dict`.
+const BASE_KEY: &str = "swarmstep.base";
+/// The fixed tensor that describes a frozen base which is kept out of the run, in bytes of JSON.
+const BASE_TENSOR: &str = "__unsaved__.__base__";
+/// The name of one of the fixed tensors that the file leaves out.
+const LACKS_KEY: &str = "swarmstep.lacks";
 /// The rule that made the slots, with its settings.
 const RULE_KEY: &str = "swarmstep.rule";
 /// `[[beta1, beta2]]`: those of each parameter group that has them.
@@ -58,6 +67,10 @@ pub struct Weights<'a> {
     pub epoch: Option<u64>,
     /// What its metadata says under [`RESUME_KEY`].
     pub resumes: bool,
+    /// What its metadata says under [`SETTINGS_KEY`].
+    pub settings: Option<String>,
+    /// One of the model's tensors that it lacks, if it is an export of only what its run changes.
+    pub lacks: Option<String>,
 }
 
 /// An optimizer's state as it is in a file.
@@ -134,7 +147,7 @@ pub struct Values<'a> {
     /// Its dimensions.
     pub shape: Vec<u64>,
     /// Its values: little-endian, in row-major order.
-    pub bytes: &'a [u8],
+    pub bytes: Cow<'a, [u8]>,
 }
 
 /// Why a file's weights cannot be used.
@@ -164,7 +177,7 @@ impl<'a> Weights<'a> {
             let dtype = Dtype::deserialize(StrDeserializer::<serde_json::Error>::new(&view.dtype().to_string()));
             let dtype = dtype.map_err(|_| Error::Dtype(name.clone(), view.dtype()))?;
             let shape = view.shape().iter().map(|&dimension| dimension as u64).collect();
-            tensors.insert(name, Values { dtype, shape, bytes: view.data() });
+            tensors.insert(name, Values { dtype, shape, bytes: view.data().into() });
         }
         let slots: BTreeMap<_, _> = tensors.extract_if(.., |name, _| name.starts_with(SLOT_PREFIX)).collect();
         let count = |key| Ok::<_, Error>(entry::<Option<u64>>(&metadata, key)?.or(entry(&metadata, STEPS_KEY)?));
@@ -175,10 +188,28 @@ impl<'a> Weights<'a> {
         let rule = metadata.get(RULE_KEY).cloned();
         let optimizer = (!slots.is_empty()).then_some(OptimizerState { steps, slots, knows_steps, betas, rule });
         let (epoch, resumes) = (entry(&metadata, EPOCH_KEY)?, entry(&metadata, RESUME_KEY)?);
-        let (tied, fixed) = (entry(&metadata, TIED_KEY)?, entry(&metadata, FIXED_KEY)?);
+        let (tied, mut fixed): (_, BTreeSet<String>) = (entry(&metadata, TIED_KEY)?, entry(&metadata, FIXED_KEY)?);
         let averaged = entry(&metadata, AVERAGED_KEY)?;
         let is_published = !metadata.contains_key(FIXED_KEY) || entry(&metadata, PUBLISHED_KEY)?;
-        Ok(Self { tensors, tied, fixed, averaged, is_published, optimizer, schedule_steps: schedule, epoch, resumes })
+        if let Some(text) = metadata.get(BASE_KEY) {
+            let (shape, bytes) = (vec![text.len() as u64], text.clone().into_bytes().into());
+            tensors.insert(BASE_TENSOR.into(), Values { dtype: Dtype::U8, shape, bytes });
+            fixed.insert(BASE_TENSOR.into());
+        }
+        let (settings, lacks) = (metadata.get(SETTINGS_KEY).cloned(), metadata.get(LACKS_KEY).cloned());
+        Ok(Self {
+            settings,
+            lacks,
+            tensors,
+            tied,
+            fixed,
+            averaged,
+            is_published,
+            optimizer,
+            schedule_steps: schedule,
+            epoch,
+            resumes,
+        })
     }
 
     /// The state in which `model` begins with these weights, and with the optimizer's slots or else zeros. No value is
@@ -207,7 +238,7 @@ fn cut<'a>(
 ) -> Result<Vec<Chunk>, Error> {
     let (mut chunks, mut chunk, mut len) = (Vec::new(), Vec::new(), 0);
     for Place { name, shape, kind, .. } in places {
-        let flag = Values { dtype: Dtype::U8, shape: Vec::new(), bytes: &[0] };
+        let flag = Values { dtype: Dtype::U8, shape: Vec::new(), bytes: Cow::Borrowed(&[0]) };
         let found = if name.starts_with(FLAG_PREFIX) { Some(&flag) } else { tensors.get(name) };
         let found = found.filter(|found| found.shape == *shape);
         let Values { dtype, bytes, .. } = found.ok_or_else(|| Error::Missing(name.clone()))?;
@@ -255,7 +286,8 @@ impl Slots {
     /// The indices of the chunks of a state that [`write()`] reads.
     pub fn chunks(self, model: &Model) -> impl Iterator<Item = u32> + use<> {
         let slots = model.gradient_chunks()..model.plane_start(FIXED_PLANE) as u32;
-        let end = if self == Self::WithoutFixed { slots.start } else { model.state_chunks() };
+        let has_base = model.fixed().iter().any(|fixed| fixed.name == BASE_TENSOR);
+        let end = if self == Self::WithoutFixed && !has_base { slots.start } else { model.state_chunks() };
         (0..end).filter(move |index| self == Self::With || !slots.contains(index))
     }
 }
@@ -294,6 +326,15 @@ pub fn write(
     if slots == Slots::With {
         metadata.insert(BETAS_KEY.into(), serde_json::json!(betas(model)).to_string());
         metadata.insert(RULE_KEY.into(), rule(model));
+    }
+    if let Some(base) = places.iter().find(|place| place.name == BASE_TENSOR && !is_written(BASE_TENSOR)) {
+        let bytes = Vec::from_iter(base.pieces(state).flatten().map(|&value| value as u8));
+        metadata.insert(BASE_KEY.into(), String::from_utf8_lossy(&bytes).into());
+    }
+    if let Some(left_out) =
+        model.fixed().iter().find(|it| !is_written(&it.name) && !it.name.starts_with(UNSAVED_PREFIX))
+    {
+        metadata.insert(LACKS_KEY.into(), left_out.name.clone());
     }
     // `transformers` refuses a file that does not say this.
     metadata.insert("format".into(), "pt".into());

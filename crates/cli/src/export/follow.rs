@@ -3,28 +3,47 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use swarmstep_node::visit::FetchError;
+use swarmstep_node::visit::{FetchError, Next};
 use swarmstep_node::{JoinError, StartError};
 use swarmstep_organiser::Destination;
-use swarmstep_protocol::{Halt, Rank, Wish};
+use swarmstep_protocol::{Epoch, Halt, Rank, Wish};
 
 use super::{Command, Problem};
 use crate::Failure;
 
 const RETRY_AFTER: Duration = Duration::from_secs(10);
 
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the run has ended at epoch {0}, but its last state is not saved, which takes three voters and three sound disks. So it \
+     is not in the folder: take it with `swarmstep export FILE --newest`"
+)]
+struct Unsaved(Epoch);
+
+/// What the visits so far have shown.
+#[derive(Default)]
+struct Seen {
+    has_met_swarm: bool,
+    /// Whether the run had ended on the last checkpoint that was written, when a peer last answered.
+    had_ended: bool,
+}
+
 impl Command {
     pub(super) fn follow(&self) -> Result<ExitCode, Failure> {
         std::fs::create_dir_all(&self.file).map_err(|cause| Problem::NoFolder(self.file.clone(), cause))?;
-        let mut has_met_swarm = false;
+        let mut seen = Seen::default();
         loop {
-            match self.export_next(&mut has_met_swarm).map_err(|failure| failure.downcast::<FetchError>()) {
+            match self.export_next(&mut seen).map_err(|failure| failure.downcast::<FetchError>()) {
                 Ok(true) => {}
                 Ok(false) => break,
                 Err(Ok(error)) => match *error {
                     FetchError::Visit(_) | FetchError::Start(StartError::Join(JoinError::NoRoute(_)))
-                        if has_met_swarm =>
+                        if seen.has_met_swarm =>
                     {
+                        if seen.had_ended {
+                            eprintln!("No peer answers any more, so this goes by their last word.");
+                            break;
+                        }
                         eprintln!("Trying again, since {error}.");
                         std::thread::sleep(RETRY_AFTER);
                     }
@@ -39,13 +58,22 @@ impl Command {
     }
 
     /// Waits for a saved checkpoint that the folder lacks, and writes it. False if no other will follow.
-    fn export_next(&self, has_met_swarm: &mut bool) -> Result<bool, Failure> {
+    fn export_next(&self, seen: &mut Seen) -> Result<bool, Failure> {
         // Two runs, or two histories of one, may share an epoch.
         let path = |saved: Rank| self.file.join(format!("epoch-{:09}-{:.8}.safetensors", saved.epoch.0, saved.seal));
         let (mut visit, _folder) = self.visit()?;
-        let saved = visit.next_saved(|saved| !path(saved).exists())?;
-        *has_met_swarm = true;
-        let Some(saved) = saved else { return Ok(false) };
+        let next = visit.next_saved(|saved| !path(saved).exists())?;
+        seen.has_met_swarm = true;
+        seen.had_ended &= !visit.has_answer();
+        let (saved, is_last) = match next {
+            Next::Saved { checkpoint, is_last } => (checkpoint, is_last),
+            Next::Ended => return Ok(false),
+            Next::EndedUnsaved(epoch) => return Err(Unsaved(epoch).into()),
+            Next::Silence => {
+                eprintln!("The peers have gone out of reach, and had not said that the run has ended. Trying again.");
+                return Ok(true);
+            }
+        };
         let destination = Destination::new(&path(saved))?;
         let fetched = visit.fetch(Wish::Epoch(saved.epoch), self.slots())?;
         // An order has come meanwhile.
@@ -54,6 +82,9 @@ impl Command {
         }
         destination.write(&fetched, self.slots())?;
         println!("Wrote {}: the saved checkpoint of epoch {}.", path(saved).display(), saved.epoch);
-        Ok(fetched.seal.halt() < Some(Halt::Ended))
+        // To resume a run takes a later seal.
+        let is_newest_seal = fetched.has_answer && fetched.run_epoch.max(fetched.first.body.reached) <= saved.epoch;
+        seen.had_ended |= is_last || is_newest_seal && fetched.seal.halt() >= Some(Halt::Ended);
+        Ok(true)
     }
 }

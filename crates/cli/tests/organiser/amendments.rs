@@ -9,7 +9,7 @@ use swarmstep_protocol::{Amendment, Amendments, Change, Epoch, Halt, Seal};
 use crate::export::swarm;
 use crate::orders::{answering, name_in_office};
 use crate::program::{Program, eventually};
-use crate::run::Run;
+use crate::run::{RECIPE, Run};
 use crate::trainer::Training;
 
 /// The first weight after these seals, if the rate was 1 before the epoch `from` and a quarter since.
@@ -96,4 +96,45 @@ fn an_offline_key_pauses_a_run_and_signs_nothing_stale_or_forged() {
     assert_eq!(last.halt(), Some(Halt::Paused));
     run.succeed("amend --dir office --resume --yes");
     eventually("the run to go on", || trainer.seals().pop().filter(|seal| seal.closed > last.closed + 2));
+}
+
+#[test]
+fn a_follower_goes_on_past_the_checkpoint_at_which_a_resumed_run_had_ended() {
+    let (run, helpers, trainer, steps) = swarm("");
+    name_in_office(&run, &helpers[0]);
+    run.succeed("amend --dir office --checkpoint-every 100 --yes");
+    trainer.until(|seal| seal.closed == steps + 1);
+    run.succeed("amend --dir office --end --yes");
+    run.wait_until_saved("ada", steps + 1);
+    drop(trainer);
+    run.succeed("amend --dir office --resume --yes");
+
+    let mut follower = Program::start(run.command("export exports --follow --dir ada"));
+    follower.says("the saved checkpoint of epoch");
+    let trainer = Training::join(&run, &helpers[0]);
+    trainer.until(|seal| seal.closed == steps + 2);
+    run.succeed("amend --dir office --end --yes");
+    assert!(follower.ends().success());
+    assert_eq!(fs::read_dir(run.path("exports")).unwrap().count(), 2);
+}
+
+#[test]
+fn a_small_run_ends_its_follower_and_is_resumed_only_with_its_amended_settings() {
+    let (run, first) = Run::begin("");
+    name_in_office(&run, &first);
+    let trainer = Training::join(&run, &first);
+    trainer.until(|seal| seal.closed == 1);
+    run.succeed("amend --dir office --lr 0.125 --end --yes");
+    run.attempt("export exports --follow --dir first").assert_refused("--newest");
+
+    run.succeed("export first.safetensors --dir first --newest --optimizer");
+    let init = |name: &str, recipe: &str| {
+        fs::write(run.path("next.toml"), format!("resume = true\n{recipe}")).unwrap();
+        run.attempt(&format!("init next.toml --dir {name}"))
+    };
+    init("kept", RECIPE).assert_refused("`lr` was 0.125, and is 1.0 here");
+    let meant = init("meant", &format!("change_settings = true\n{RECIPE}"));
+    assert!(meant.succeeded && meant.said.contains("changed   `lr` was 0.125"), "{}", meant.said);
+    let same = init("same", &RECIPE.replace("lr = 1", "lr = 0.125"));
+    assert!(same.succeeded && !same.said.contains("changed  "), "{}", same.said);
 }

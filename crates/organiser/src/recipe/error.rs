@@ -60,6 +60,15 @@ pub enum Flaw {
          or say `resume = false` to count from epoch 0"
     )]
     SkipsAndResumes(u64),
+    #[error(
+        "the run that this one resumes was amended, and this file would not go on as it did: {0}. Put those values in the \
+         file, or say `change_settings = true` to go on with the file's own"
+    )]
+    DropsAmendments(String),
+    #[error(
+        "the weights are from `export --adapter`, and lack {0:?}, so no model would fit the run: export without that option"
+    )]
+    OnlyAnAdapter(String),
     #[error("{pattern:?} matches no tensor; their names are like {example:?}, and `*` stands for anything")]
     NoMatch { pattern: String, example: String },
     #[error("{0:?} matches only tensors that are fixed, or that an earlier group has taken")]

@@ -42,6 +42,8 @@ pub struct Recipe {
     pub resumed: Option<StepsBefore>,
     /// How far the schedule had come in the run that the weights are from, if they say.
     pub schedule_reached: Option<u64>,
+    /// How its settings differ from those of the run that it resumes, in words.
+    pub differences: Vec<String>,
     /// The tensors that are not trained only because the file of weights says so.
     pub fixed_by_weights: Vec<String>,
     /// What the organiser expects of them.
@@ -60,6 +62,10 @@ struct File {
     // another training, unless the export is from a folder whose run cannot go on. Turn it on to move a run to a new
     // charter. See journal/old-folders.md.
     resume: Option<Spanned<bool>>,
+    // Lets a resumed run have other settings than its first one had been amended to. Off so that a recipe that is only kept
+    // does not undo those amendments.
+    #[serde(default)]
+    change_settings: bool,
     target_samples: Spanned<u64>,
     rows: Option<Spanned<u64>>,
     // Gains: a peer whose data set has other rows, or another order, is refused. Off unless it is given, because only
@@ -153,6 +159,9 @@ impl Recipe {
         let bytes = fs::read(&path).map_err(|cause| in_weights(Flaw::NoWeights { path: path.clone(), cause }))?;
         let unusable = |cause| in_weights(Flaw::Weights { path: path.clone(), cause });
         let mut weights = Weights::parse(&bytes).map_err(unusable)?;
+        if let Some(name) = weights.lacks.take() {
+            return Err(in_weights(Flaw::OnlyAnAdapter(name)));
+        }
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, fixed, fixed_by_weights } = tensors::sort(&file, &weights, &aliases)?;
         let lay_out = |(mut tensors, mut groups)| {
@@ -197,7 +206,7 @@ impl Recipe {
         let founder = PeerKey([0; 32]);
         let steward = file.steward.unwrap_or(true).then_some(founder);
         let mut charter = Charter {
-            name: file.name.into_inner(),
+            name: file.name.get_ref().clone(),
             model,
             initial_state: Manifest(initial_state.iter().map(Chunk::hash).collect()),
             target,
@@ -233,6 +242,16 @@ impl Recipe {
         }
         job::check(&charter).map_err(in_weights)?;
         let (schedule_reached, rendezvous) = (weights.schedule_steps, file.rendezvous);
-        Ok(Self { charter, rendezvous, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers })
+        let differences = if start.resumes { resume::differences(&file, &weights, &charter)? } else { Vec::new() };
+        Ok(Self {
+            charter,
+            rendezvous,
+            initial_state,
+            resumed,
+            schedule_reached,
+            differences,
+            fixed_by_weights,
+            volunteers,
+        })
     }
 }

@@ -12,4 +12,6 @@ mod tests;
 mod visitor;
 
 pub use request::{Arrival, OwnDisk, StateCopy, Unanchored, VisitError, Wish};
-pub use visitor::{Basis, Delivery, Draft, Footing, Handover, NoWarrant, Quorum, Repeat, Stakes, Visitor, warrant_for};
+pub use visitor::{
+    Basis, Delivery, Draft, Footing, Handover, NoWarrant, Quorum, Repeat, RunEnd, Stakes, Visitor, warrant_for,
+};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Peer;
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
-use crate::types::charter::Halt;
+use crate::types::charter::{Charter, Halt};
 use crate::types::ids::BytesPerSecond;
 use crate::types::time::{Time, ms};
 
@@ -12,7 +12,12 @@ use crate::types::time::{Time, ms};
 const SAVING_PATIENCE: Duration = ms(60_000);
 const SLOW_DISK: BytesPerSecond = BytesPerSecond(30_000_000);
 /// All who train are about to leave. Those who are a moment behind, and the organiser's command, need them until then.
-const LINGER: Duration = ms(4000);
+pub(crate) const LINGER: Duration = ms(4000);
+
+/// How long the last checkpoint is waited for.
+pub(crate) fn saving_patience(charter: &Charter) -> Duration {
+    SAVING_PATIENCE + SLOW_DISK.time_for(charter.state_bytes())
+}
 
 /// What is left for a peer to do, now that the run is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +46,7 @@ impl Peer {
         let (anchor, voters) = (cx.anchors.newest(), cx.anchors.voters());
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         let waited = cx.since(*self.finishing.ended_at.get_or_insert(cx.now));
-        let has_waited = waited > SAVING_PATIENCE + SLOW_DISK.time_for(cx.charter.state_bytes());
+        let has_waited = waited > saving_patience(&cx.charter);
         // Every branch ends after the same number of updates, so only the state tells them apart.
         let is_saved =
             self.replica.assurance.saved.is_some_and(|it| (it.rank.closed, it.state) == (tip.closed, tip.state_root()));

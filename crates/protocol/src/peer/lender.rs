@@ -243,7 +243,12 @@ impl Sources<'_> {
             mark: self.replica.mark.epoch(),
             version: VERSION,
             amendments: cx.anchors.amendments().list().len(),
-            halt: self.replica.tip().halt(),
+            // An amendment that is on its way into a seal may let the run go on.
+            halt: self
+                .replica
+                .tip()
+                .halt()
+                .filter(|_| self.replica.tip().course().amendments().includes(cx.anchors.amendments())),
             peers: self.plan.roster.0.len() as u32,
             // It casts no vote until its read has ended, so an order that named it might make no anchor.
             voter: self.voter.filter(|_| !self.checkpoints.has_hung()).map(|voter| (voter, cx.passes.own())),

@@ -4,7 +4,7 @@ mod amendments;
 mod anchors;
 mod backfill;
 mod broadcast;
-mod finish;
+pub(crate) mod finish;
 mod fork_choice;
 mod inbox;
 pub(crate) mod lender;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::Visitor;
-use crate::types::charter::{Amendments, Halt};
+use crate::types::charter::Amendments;
 use crate::types::ids::{Epoch, PeerId, PeerKey};
 use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
@@ -79,13 +79,6 @@ impl Visitor {
         self.survey.widen();
         let older = self.survey.holdings().filter(|(_, holdings)| holdings.version < version);
         self.survey.has_searched_widely().then(|| older.map(|(peer, _)| peer.key).collect())
-    }
-
-    /// Whether all the peers in reach say that the run has ended, after so many updates.
-    pub fn has_ended_after(&self, closed: u64) -> bool {
-        let mut all = self.survey.holdings().map(|(_, holdings)| holdings).peekable();
-        all.peek().is_some()
-            && all.all(|it| it.halt >= Some(Halt::Ended) && it.held.is_some_and(|(_, held)| held.closed == closed))
     }
 
     /// Follows up a peer's catalogue.

@@ -3,6 +3,7 @@
 
 mod amendments;
 mod choice;
+mod end;
 mod keepers;
 mod orders;
 mod warrants;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use self::amendments::Amending;
 pub use self::amendments::Footing;
+pub use self::end::RunEnd;
 use self::keepers::Reserving;
 pub use self::orders::{Basis, Delivery, Draft, Repeat, Stakes};
 pub use self::warrants::{Handover, NoWarrant, Quorum, warrant_for};

@@ -1,0 +1,78 @@
+//! The settings that were in force at an export, by a recipe's keys, so that a run that resumes it can be held to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use swarmstep_protocol::{Change, Charter, Seal, Settings, Shape};
+use swarmstep_tensor::Schedule;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InForce {
+    keys: BTreeMap<String, Value>,
+    /// The peak rate of the first tensor of each parameter group.
+    rates: BTreeMap<String, f64>,
+    /// The epochs of the amendments that were still to come.
+    pending: BTreeSet<u64>,
+    /// Whether the run's own recipe would give something else.
+    pub is_amended: bool,
+}
+
+impl InForce {
+    /// Those of the update after a seal.
+    pub fn after(charter: &Charter, seal: &Seal) -> Self {
+        let (settings, model) = (seal.course().settings(charter, seal.closed + 1), &charter.model);
+        let firsts = BTreeMap::from_iter(model.trained().iter().rev().map(|tensor| (tensor.group, &tensor.name)));
+        let rate = |group: usize| settings.schedule.peak_rate * model.groups()[group].rate_scale;
+        let pending =
+            seal.course().pending().filter(|it| !matches!(it.change, Change::Version(_) | Change::Halt(None)));
+        let pending = BTreeSet::from_iter(pending.map(|it| it.from.0));
+        Self {
+            is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty(),
+            keys: keys(settings),
+            rates: firsts.into_iter().map(|(group, name)| (name.clone(), rate(group))).collect(),
+            pending,
+        }
+    }
+
+    /// What a run with this charter would do differently, in words.
+    pub fn differences(&self, charter: &Charter) -> Vec<String> {
+        let (ours, model) = (keys(Settings::of(charter)), &charter.model);
+        let show = |value: &Value| if value.is_null() { "left out".into() } else { value.to_string() };
+        let tell = |what: String, then: &Value, now: &Value| {
+            (!are_same(then, now)).then(|| format!("{what} was {}, and is {} here", show(then), show(now)))
+        };
+        let keys = self.keys.iter().filter_map(|(key, then)| tell(format!("`{key}`"), then, ours.get(key)?));
+        let rates = model.trained().iter().filter_map(|tensor| {
+            let (then, scale) = (json!(self.rates.get(&tensor.name)?), model.groups()[tensor.group].rate_scale);
+            let follows_lr = scale == 1.0 && self.keys.get("lr") == Some(&then);
+            let what = format!("the rate of {:?} (its group's `lr`, or `adam_lr`)", tensor.name);
+            tell(what, &then, &json!(scale * model.schedule().peak_rate)).filter(|_| !follows_lr)
+        });
+        let pending =
+            self.pending.iter().map(|epoch| format!("an amendment was set for epoch {epoch}, and none is here"));
+        keys.chain(rates).chain(pending).collect()
+    }
+}
+
+fn keys(Settings { schedule, target, codec, clip_norm, checkpoint_every, .. }: Settings) -> BTreeMap<String, Value> {
+    let Schedule { peak_rate, warmup_steps, decay } = schedule;
+    let keys = [
+        ("lr", json!(peak_rate)),
+        ("warmup_epochs", json!(warmup_steps)),
+        ("decay", json!(Shape::of(decay).name())),
+        ("stable_epochs", json!(decay.fall().map(|(stable, ..)| stable).filter(|&stable| stable > 0))),
+        ("decay_epochs", json!(decay.fall().map(|(_, steps, _)| steps))),
+        ("final_lr", json!(decay.fall().map(|(.., share)| share * peak_rate).filter(|&rate| rate > 0.0))),
+        ("target_samples", json!(target.0)),
+        ("codec", json!(codec.to_string())),
+        ("clip_norm", json!(clip_norm)),
+        ("checkpoint_every", json!(checkpoint_every)),
+    ];
+    keys.map(|(key, value)| (key.into(), value)).into()
+}
+
+/// Some rates are kept as shares of the peak, so they may differ by a rounding from the numbers that gave them.
+fn are_same(one: &Value, other: &Value) -> bool {
+    one == other || one.as_f64().zip(other.as_f64()).is_some_and(|(one, other)| (one - other).abs() <= 1e-14 * one)
+}
