@@ -10,22 +10,21 @@ use std::process::ExitCode;
 use clap::Args;
 use swarmstep_node::disk::sync_name;
 use swarmstep_node::office::Office;
-use swarmstep_node::trust::{Invitation, Name, Place};
-use swarmstep_node::{Member, Scouted, find_members};
+use swarmstep_node::trust::{Invitation, Name, Notice, Place};
+use swarmstep_node::{Member, Scouted, are_delivered, find_members};
 use tempfile::NamedTempFile;
 
 use self::list::{Form, List};
-use crate::{Failure, print};
+use crate::names::{self, Spellings};
+use crate::{Failure, revoke};
 
 /// No invitation is longer.
 const MAX_INVITATION_BYTES: u64 = 16 << 10;
-/// So many of the names that a list leaves out are told.
-const SHOWN_NAMES: usize = 5;
 
 #[derive(Args)]
 pub struct Command {
     /// The volunteer, as all members will see them. Each needs a name of their own: inviting a name again renews its invitation
-    #[arg(required_unless_present = "from")]
+    #[arg(required_unless_present = "from", value_parser = names::pasted)]
     name: Option<Name>,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -73,8 +72,9 @@ enum Problem {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let office = Office::open(&self.dir)?;
+        revoke::deliver_pending(&office, &self.peers)?;
         match (&self.name, &self.from) {
-            (Some(name), _) => self.invite_one(&office, name)?,
+            (Some(name), _) => self.invite_one(&office, &Spellings::of(&office.volunteers()?).resolve(name)?)?,
             (None, file) => self.invite_list(&office, file.as_ref().expect("clap demands a name or a file"))?,
         }
         Ok(ExitCode::SUCCESS)
@@ -109,11 +109,13 @@ impl Command {
     }
 
     fn invite_list(&self, office: &Office, file: &Path) -> Result<(), Failure> {
-        let (list, volunteers) = (List::read(file, &self.form)?, office.volunteers()?);
+        let (mut list, volunteers, unsent) = (List::read(file, &self.form)?, office.volunteers()?, office.unsent()?);
+        let spellings = Spellings::of(&volunteers);
+        list.names = list.names.iter().map(|name| spellings.resolve(name)).collect::<Result<_, _>>()?;
+        let is_new = |name: &Name| !volunteers.contains_key(name) || unsent.contains(name);
         let (revoked, others): (Vec<_>, Vec<_>) =
             list.names.iter().cloned().partition(|name| volunteers.get(name) == Some(&None));
-        let (names, earlier): (Vec<_>, Vec<_>) =
-            others.into_iter().partition(|name| self.renew || !volunteers.contains_key(name));
+        let (names, earlier): (Vec<_>, Vec<_>) = others.into_iter().partition(|name| self.renew || is_new(name));
         tell_of_left_out(&revoked, "revoked", "To let one back in, invite them by name");
         tell_of_left_out(&earlier, "invited before", "--renew gives them too, and a namesake needs another name");
         if names.is_empty() {
@@ -124,12 +126,14 @@ impl Command {
             return Err(Problem::Exists(path.clone()).into());
         }
         // First, so that a mistyped folder leaves nobody listed as invited.
-        let draft = self.out.as_deref().map(Draft::new).transpose()?;
-        let (invitations, _) = self.issue(office, &names)?;
-        match (list.with_invitations(&invitations), draft) {
-            (bytes, Some(draft)) => draft.finish(&bytes)?,
-            (bytes, None) => print(bytes)?,
+        self.out.as_deref().map(Draft::new).transpose()?;
+        office.note_unsent(names.iter().filter(|name| is_new(name)).cloned())?;
+        let invitations = without_revoked(office, self.issue(office, &names)?.0)?;
+        match (list.with_invitations(&invitations), &self.out) {
+            (bytes, Some(path)) => Draft::new(path)?.finish(&bytes)?,
+            (bytes, None) => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush())?,
         }
+        office.note_sent(&names)?;
         eprintln!("Invited {}. Send each their own privately: whoever has it can join as them.", invitations.len());
         if !office.knows_all_volunteers()? {
             eprintln!("This folder is a copy. Those invited since have the same secret, and those revoked stay so.");
@@ -144,6 +148,7 @@ impl Command {
             Some(file) => keep(file, &invitation, office)?,
             None => writeln!(io::stdout(), "{invitation}")?,
         }
+        office.note_sent(std::slice::from_ref(name))?;
         let advice = format!("To invite somebody else, give them a name of their own, such as \"{name} 2\".");
         if is_renewal {
             eprintln!("This is a RENEWAL: {name} was invited before, and it has the same secret. {advice}");
@@ -159,7 +164,9 @@ impl Command {
         if self.no_vote && !office.knows_all_volunteers()? {
             eprintln!("If {name} was given a vote since this folder was copied, they keep it until revoked.");
         }
-        if office.has_revoked(name)? {
+        if office.undelivered()?.iter().any(|(whose, _)| whose == name) {
+            eprintln!("It is a new one. The old one works until its revocation is delivered.");
+        } else if office.has_revoked(name)? {
             eprintln!("It is not the one that was revoked, which stays so. Revoking {name} again would end this one.");
         }
         Ok(())
@@ -167,11 +174,34 @@ impl Command {
 }
 
 fn tell_of_left_out(names: &[Name], why: &str, advice: &str) {
-    let mut shown: Vec<_> = names.iter().take(SHOWN_NAMES).map(|name| format!("\"{name}\"")).collect();
-    shown.extend((names.len() > SHOWN_NAMES).then(|| format!("and {} more", names.len() - SHOWN_NAMES)));
     if !names.is_empty() {
-        eprintln!("Left out as {why}: {}. {advice}.", shown.join(", "));
+        eprintln!("Left out as {why}: {}. {advice}.", names::some_of(names));
     }
+}
+
+/// A folder that is a copy asks the peers about each invitation, since it may have been revoked since.
+fn without_revoked(office: &Office, invitations: Vec<Invitation>) -> Result<Vec<Invitation>, Failure> {
+    if invitations.is_empty() || office.knows_all_volunteers()? {
+        return Ok(invitations);
+    }
+    let notices = Vec::from_iter(invitations.iter().map(|it| Notice {
+        run: it.run(),
+        revocation: office.revocation_of(it.volunteer().key),
+        earlier: Vec::new(),
+        peers: Vec::new(),
+    }));
+    let answers = are_delivered(invitations[0].peers(), &notices)?;
+    let whose = |answer| {
+        let rows = invitations.iter().zip(&answers).filter(|(_, it)| **it == answer);
+        Vec::from_iter(rows.map(|(invitation, _)| invitation.volunteer().name))
+    };
+    let (revoked, unasked) = (whose(Some(true)), whose(None));
+    revoked.iter().try_for_each(|name| office.catch_up_with_revocation(name))?;
+    tell_of_left_out(&revoked, "revoked since this folder was copied", "To let one back in, invite them by name");
+    if !unasked.is_empty() {
+        eprintln!("No peer has answered for {}, so theirs MAY HAVE BEEN REVOKED.", names::some_of(&unasked));
+    }
+    Ok(invitations.into_iter().zip(answers).filter(|(_, answer)| *answer != Some(true)).map(|(it, _)| it).collect())
 }
 
 /// The `given` places, and then the members `found` just now, or else those `known` from before.
@@ -185,7 +215,10 @@ fn with_members(
         Some(found) if *found != known => office.keep_members(found).unwrap_or_else(|error| eprintln!("{error}")),
         Some(_) => {}
         None => {
-            eprintln!("No peer answers, so this names only peers that were known before. Invite again once one does.");
+            eprintln!(
+                "No peer answers, so this names only peers that were known before. That will do if one of them is \
+                 started. Otherwise invite again once a peer answers, a list with --renew."
+            );
             if !office.knows_all_volunteers()? {
                 eprintln!(
                     "This folder is a copy, so the invitation MAY HAVE BEEN REVOKED since. Only a peer can tell."

@@ -14,6 +14,7 @@ mod init;
 mod invite;
 mod join;
 mod meter;
+mod names;
 mod orders;
 mod revoke;
 mod sheet;

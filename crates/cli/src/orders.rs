@@ -307,6 +307,7 @@ impl Options {
         wish: Option<Wish>,
         question: fn(&mut Visit) -> Answer<T>,
     ) -> Result<(Visit, Answer<T>), Failure> {
+        self.office()?.map(|office| crate::revoke::deliver_pending(&office, &self.peers)).transpose()?;
         // Each further turn takes a revocation that the key has signed.
         loop {
             let office = self.office()?;

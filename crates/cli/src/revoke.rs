@@ -1,5 +1,7 @@
 //! `swarmstep revoke`: signs a revocation, hands it to the swarm, or both.
 
+mod pending;
+
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -12,6 +14,8 @@ use swarmstep_node::visit::Visit;
 use swarmstep_node::{Scouted, Unconfirmed, deliver, find_members, is_delivered, text_or_file};
 use swarmstep_protocol::Handover;
 
+pub use self::pending::{deliver_pending, warn_of_undelivered};
+use crate::names::{self, Spellings};
 use crate::{Failure, warrants};
 
 /// A handover takes a few round trips and writes, or some seconds more if the revoked voter was the leader.
@@ -22,7 +26,7 @@ const IF_IT_VOTED: &str = "If this volunteer was a voter, revoke no other until 
 #[derive(Args)]
 pub struct Command {
     /// The volunteer, all of whose invitations so far are revoked
-    #[arg(required_unless_present = "deliver")]
+    #[arg(required_unless_present = "deliver", value_parser = names::pasted)]
     name: Option<Name>,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -64,7 +68,8 @@ enum Problem {
 }
 
 impl Command {
-    pub fn execute(self) -> Result<ExitCode, Failure> {
+    pub fn execute(mut self) -> Result<ExitCode, Failure> {
+        self.name = self.name.as_ref().map(|name| self.as_listed(name)).transpose()?;
         let sign = |name| {
             let office = Office::open(&self.dir)?;
             let is_listed = office.has_heard_of(name)?;
@@ -114,6 +119,11 @@ impl Command {
             _ if is_old == Some(true) => return Err(Problem::Old.into()),
             taken => println!("Revoked. {taken} of {} peers have it on disk, and are passing it on.", outcomes.len()),
         }
+        if self.name.is_some() {
+            let office = Office::open(&self.dir)?;
+            office.note_delivered(notice.revocations())?;
+            deliver_pending(&office, &notice.peers)?;
+        }
         match self.name.as_ref().map(|_| self.drop_revoked_voters(&notice)) {
             Some(Ok(Some(voters))) => eprintln!("No voter is revoked now. The run has {voters}."),
             Some(Err(reason)) => {
@@ -122,6 +132,19 @@ impl Command {
             Some(Ok(None)) | None => eprintln!("{IF_IT_VOTED}"),
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// The name as the folder spells it.
+    fn as_listed(&self, name: &Name) -> Result<Name, Failure> {
+        let volunteers = Office::open(&self.dir)?.volunteers()?;
+        let spellings = Spellings::of(&volunteers);
+        let name = spellings.resolve(name)?;
+        for other in spellings.alike(&name).iter().filter(|&other| *other != name && volunteers[other].is_some()) {
+            eprintln!(
+                "\"{other}\" has an invitation of their own, WHICH STAYS. If that is the same person, revoke it too."
+            );
+        }
+        Ok(name)
     }
 
     /// Who is online, in a run that uses the DHT. Its records are closed to a machine that only carries the notice.

@@ -1,5 +1,6 @@
 //! Tables as spreadsheets save and open them.
 
+use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -9,6 +10,7 @@ use encoding_rs::Encoding;
 const DELIMITERS: [u8; 4] = *b"|\t;,";
 /// Titles and notes may take so many rows above the header.
 const HEADER_WITHIN_ROWS: usize = 20;
+const SHOWN_TITLES: usize = 12;
 /// A spreadsheet takes a cell that begins with one of these for a formula.
 const FORMULA_SIGNS: [char; 4] = ['=', '+', '-', '@'];
 /// Without it, Excel does not read a file as UTF-8.
@@ -27,10 +29,10 @@ pub struct Sheet {
 #[derive(Debug, thiserror::Error)]
 pub enum SheetError {
     #[error(
-        "no header names a column \"{0}\": add one above the names, or say what theirs is called with --column. The \
-         file must be saved as CSV"
+        "no header names a column \"{0}\": add one above the names, or say what theirs is called with --column. {hint}",
+        hint = hint(.1)
     )]
-    NoHeader(String),
+    NoHeader(String, Vec<String>),
     #[error("line {0} opens a quote that is never closed")]
     OpenQuote(u64),
     #[error("line {0} has more cells than the header: put quotes around a cell that has a {1:?} in it")]
@@ -39,6 +41,15 @@ pub enum SheetError {
     Taken(PathBuf),
     #[error("cannot write {0}: {1}")]
     Unwritable(PathBuf, io::Error),
+}
+
+/// Takes the row that is most likely the header.
+fn hint(titles: &[String]) -> String {
+    if titles.is_empty() {
+        return "The file must be saved as CSV".into();
+    }
+    let shown = titles.iter().take(SHOWN_TITLES).map(|title| format!("{:?}", format!("{title:.80}")));
+    format!("Its columns seem to be {}", Vec::from_iter(shown).join(", "))
 }
 
 /// A file's text, and the encoding that it was read in.
@@ -61,7 +72,8 @@ impl Sheet {
             top.find(|(_, cells)| position(cells, title).is_some()).map(|(line, header)| (delimiter, line, header))
         };
         let widest = DELIMITERS.into_iter().filter_map(header_by).max_by_key(|(_, _, header)| header.len());
-        let (delimiter, header_line, header) = widest.ok_or_else(|| SheetError::NoHeader(title.into()))?;
+        let (delimiter, header_line, header) =
+            widest.ok_or_else(|| SheetError::NoHeader(title.into(), likely_header(&text)))?;
         let mut rows: Vec<_> = rows(&text, delimiter).collect();
         if let Some((line, _)) = rows.pop().filter(|(_, cells)| *cells != [END]) {
             return Err(SheetError::OpenQuote(line));
@@ -78,8 +90,16 @@ impl Sheet {
 
     /// Where the column of this title is.
     pub fn column(&self, title: &str) -> Result<usize, SheetError> {
-        position(&self.header, title).ok_or_else(|| SheetError::NoHeader(title.into()))
+        position(&self.header, title).ok_or_else(|| SheetError::NoHeader(title.into(), self.header.clone()))
     }
+}
+
+/// The first of the fullest rows at the top. A workbook has none, since it is no text.
+fn likely_header(text: &str) -> Vec<String> {
+    let text = text.strip_suffix(END).filter(|text| !text.contains(END)).unwrap_or_default();
+    let top = DELIMITERS.into_iter().flat_map(|delimiter| rows(text, delimiter).take(HEADER_WITHIN_ROWS));
+    let filled = top.map(|(line, cells)| (line, Vec::from_iter(cells.into_iter().filter(|cell| !cell.is_empty()))));
+    filled.min_by_key(|(line, cells)| (Reverse(cells.len()), *line)).unwrap_or_default().1
 }
 
 fn position(header: &[String], title: &str) -> Option<usize> {

@@ -10,7 +10,7 @@ use swarmstep_node::disk::read_charter;
 use swarmstep_node::office::{FIRST_PEER_FOLDER, Office};
 use swarmstep_node::trust::Name;
 
-use crate::{Failure, print, sheet};
+use crate::{Failure, print, revoke, sheet};
 
 const HEADER: [&str; 4] = ["name", "status", "vote", "machines seen"];
 
@@ -34,10 +34,15 @@ struct NoPeer(PathBuf);
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let office = Office::open(&self.dir)?;
-        let machines = self.machines(&office)?;
+        let (machines, undelivered) = (self.machines(&office)?, office.undelivered_to(&self.peer_folder())?);
         let row = |(name, may_vote): (Name, Option<bool>)| {
             let seen = machines.get(&name).copied().unwrap_or(0);
-            let status = may_vote.map_or("revoked", |_| if seen > 0 { "seen" } else { "invited" });
+            let status = match may_vote {
+                None if undelivered.contains(&name) => "revoking",
+                None => "revoked",
+                Some(_) if seen > 0 => "seen",
+                Some(_) => "invited",
+            };
             let vote = may_vote.map_or("", |may_vote| if may_vote { "yes" } else { "no" });
             [name.to_string(), status.into(), vote.into(), seen.to_string()]
         };
@@ -52,11 +57,16 @@ impl Command {
             None => print(rows.map(line).collect::<String>())?,
         }
         eprintln!("{seen} seen, {unseen} invited and not seen, {revoked} revoked.");
+        revoke::warn_of_undelivered(&undelivered);
         Ok(ExitCode::SUCCESS)
     }
 
+    fn peer_folder(&self) -> PathBuf {
+        self.seen_by.clone().unwrap_or_else(|| self.dir.join(FIRST_PEER_FOLDER))
+    }
+
     fn machines(&self, office: &Office) -> Result<BTreeMap<Name, usize>, Failure> {
-        let folder = self.seen_by.clone().unwrap_or_else(|| self.dir.join(FIRST_PEER_FOLDER));
+        let folder = self.peer_folder();
         let mut machines = BTreeMap::new();
         if read_charter(&folder)?.is_some_and(|charter| charter.id() == office.charter().charter().id()) {
             names_in(&folder).into_values().for_each(|name| *machines.entry(name).or_default() += 1);

@@ -53,6 +53,82 @@ fn is_welcome(invitation: &str) -> bool {
     }
 }
 
+/// Invites without reaching a peer, and so without delivering any revocation. The invitation names the usual peers.
+fn invite_while_offline(home: &Path, name: &str) -> String {
+    let invitation: Invitation = printed(swarmstep(home, &["invite", name, "--peer", "127.0.0.1:1"])).parse().unwrap();
+    invitation.with_peers(Office::open(home).unwrap().peers_or(&[]).unwrap()).to_string()
+}
+
+fn invite_list(folder: &Path, list: &str, options: &[&str]) -> String {
+    fs::write(folder.join("list.csv"), list).unwrap();
+    printed(swarmstep(folder, &[&["invite", "--from", "list.csv"], options].concat()))
+}
+
+#[test]
+fn a_name_is_revoked_as_the_sheet_has_it_and_stays_so_in_other_capitals() {
+    let (home, _peer) = run();
+    let rows = cells(&invite_list(home.path(), "name\nAda\n\"O\u{2019}Brien, Pat\"\n", &[]), b',');
+    assert!(complaint(swarmstep(home.path(), &["revoke", "pat"])).contains("do you mean \"O'Brien Pat\"?"));
+    assert!(is_welcome(&rows[1][1]));
+    printed(swarmstep(home.path(), &["revoke", "O\u{2019}BRIEN, Pat"]));
+    assert!(!is_welcome(&rows[1][1]));
+    assert_eq!(printed(swarmstep(home.path(), &["invite", "ada"])).trim(), rows[0][1]);
+    let rows = invite_list(home.path(), "name\nADA\no'brien pat\nBen\n", &[]);
+    assert!(rows.lines().count() == 2 && rows.contains("Ben"), "{rows}");
+}
+
+#[test]
+fn a_revocation_that_reached_nobody_is_not_called_done_and_the_next_command_delivers_it() {
+    let (home, _peer) = run();
+    for (name, command) in [("ada", "invite ada"), ("ben", "invite cleo"), ("dan", "revoke cleo"), ("eve", "recover")] {
+        let leaked = printed(swarmstep(home.path(), &["invite", name]));
+        complaint(swarmstep(home.path(), &["revoke", name, "--peer", "127.0.0.1:1"]));
+        let is_revoking = || printed(swarmstep(home.path(), &["volunteers"])).contains("revoking");
+        assert!(is_revoking() && is_welcome(&leaked));
+        // A search gives a peer two seconds, and the command says so if none has answered in that time.
+        let said = || String::from_utf8(swarmstep(home.path(), &Vec::from_iter(command.split(' '))).stderr).unwrap();
+        let began = Instant::now();
+        while said().contains("MAY NOT BE IN FORCE") {
+            assert!(began.elapsed().as_secs() < 60, "`{command}` never reaches the peer");
+        }
+        assert!(!is_revoking() && !is_welcome(&leaked), "{command}");
+    }
+}
+
+#[test]
+fn a_list_whose_invitations_were_never_written_is_invited_by_the_same_command() {
+    let (home, _peer) = run();
+    invite_list(home.path(), "name\nAda\n", &[]);
+    fs::write(home.path().join("list.csv"), "name\nAda\nBen\n").unwrap();
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_swarmstep"));
+    command.current_dir(home.path()).args(["invite", "--from", "list.csv"]).stdout(closed_pipe).output().unwrap();
+    let again = || cells(&invite_list(home.path(), "name\nAda\nBen\n", &[]), b',');
+    assert!(matches!(&again()[..], [row] if row[0] == "Ben" && is_welcome(&row[1])));
+    assert!(again().is_empty());
+}
+
+#[test]
+fn a_backup_asks_the_swarm_about_every_row_of_a_list() {
+    let (home, _peer) = run();
+    let list = String::from_iter(["name\n".into()].into_iter().chain((0..300).map(|at| format!("v{at}\n"))));
+    invite_list(home.path(), &list, &[]);
+    let backup = back_up(home.path());
+    printed(swarmstep(home.path(), &["revoke", "v298"]));
+    let rows = cells(&invite_list(backup.path(), &list, &["--renew"]), b',');
+    assert!(rows.len() == 299 && rows.iter().all(|row| row[0] != "v298"));
+}
+
+#[test]
+fn the_list_of_peers_is_read_as_windows_editors_save_it() {
+    let (home, _peer) = run();
+    let text = format!("\u{feff}{}", fs::read_to_string(home.path().join("peers")).unwrap().replace('\n', "\r\n"));
+    for bytes in [text.encode_utf16().flat_map(u16::to_le_bytes).collect(), text.into_bytes()] {
+        fs::write(home.path().join("peers"), bytes).unwrap();
+        assert!(is_welcome(&printed(swarmstep(home.path(), &["invite", "ada"]))));
+    }
+}
+
 #[test]
 fn inviting_a_name_again_says_that_it_is_a_renewal() {
     let (home, _peer) = run();
@@ -134,8 +210,10 @@ fn no_invitation_names_a_revoked_volunteers_peer_though_it_goes_on_answering() {
         assert!(began.elapsed().as_secs() < 60, "the invitation never names that member");
     }
     let seen = fs::read(home.path().join("members-seen")).unwrap();
-    // It is not delivered, so Mal's peer stays, as one that had been patched would.
-    Office::open(home.path()).unwrap().revoke(&"mal".parse().unwrap(), &[]).unwrap();
+    // It only passes for delivered, so Mal's peer stays, as one that had been patched would.
+    let office = Office::open(home.path()).unwrap();
+    office.note_delivered(office.revoke(&"mal".parse().unwrap(), &[]).unwrap().revocations()).unwrap();
+    drop(office);
     assert!(!names_mal());
 
     first.handle().leave();
@@ -192,7 +270,8 @@ fn a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered() {
     let (home, _peer) = run();
     let leaked = printed(swarmstep(home.path(), &["invite", "ben"]));
     complaint(swarmstep(home.path(), &["revoke", "ben", "--peer", "127.0.0.1:1"]));
-    let second = printed(swarmstep(home.path(), &["invite", "ben"]));
+    let second = invite_while_offline(home.path(), "ben");
+    assert!(is_welcome(&leaked));
     printed(swarmstep(home.path(), &["revoke", "ben"]));
     assert!(!is_welcome(&leaked) && !is_welcome(&second));
 }
@@ -215,7 +294,7 @@ fn forget_invitation(home: &Path, name: &str, options: &[&str]) -> String {
     let backup = fs::read(home.join("volunteers")).unwrap();
     for _ in 0..2 {
         printed(swarmstep(home, &[&["revoke", name], options].concat()));
-        invitation = printed(swarmstep(home, &["invite", name]));
+        invitation = invite_while_offline(home, name);
     }
     fs::write(home.join("volunteers"), backup).unwrap();
     // As after a snapshot of its whole disk, the folder does not know that it is out of date.

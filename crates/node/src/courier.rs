@@ -6,12 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::TryFutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use swarmstep_trust::{Notice, Place};
 
 use crate::admission::errand::{self, ErrandError};
 use crate::net::VERSION;
 use crate::{places, transport};
+
+/// A peer takes only a few handshakes at once from one address.
+const QUESTIONS_AT_ONCE: usize = 4;
 
 /// What came of offering a notice at one place.
 type Outcome = (Place, Result<(), Unconfirmed>);
@@ -58,6 +61,21 @@ pub fn is_delivered(notice: &Notice) -> io::Result<Option<bool>> {
         join_all(addresses(place).await.into_iter().map(ask)).await
     });
     Ok(block_on(join_all(questions))?.into_iter().flatten().flatten().max())
+}
+
+/// The same for many notices that name the same `peers`. One that fails to answer is asked no further.
+pub fn are_delivered(peers: &[Place], notices: &[Notice]) -> io::Result<Vec<Option<bool>>> {
+    let ask_all = |address| async move {
+        let (mut transport, mut answers) = (transport::tcp(), Vec::new());
+        for some in notices.chunks(QUESTIONS_AT_ONCE) {
+            let ask = |notice| errand::has_revocation(errand::dial(&mut transport, address), VERSION, notice);
+            let Ok(more) = try_join_all(some.iter().map(ask)).await else { break };
+            answers.extend(more);
+        }
+        answers
+    };
+    let answers = block_on(async { join_all(places::resolve(peers).await.into_iter().map(ask_all)).await })?;
+    Ok((0..notices.len()).map(|at| answers.iter().filter_map(|theirs| theirs.get(at).copied()).max()).collect())
 }
 
 async fn deliver_at(address: SocketAddr, notice: &Notice) -> Result<(), Unconfirmed> {

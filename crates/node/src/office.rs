@@ -7,6 +7,8 @@
 //! | `peers` | the places that invitations name, one to a line; it may be edited |
 //! | `members-seen` | the members that answered when the last invitation was made, and whose they are, one to a line |
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
+//! | `delivered` | the ids of the revoked invitations whose revocation a member has synced, one to a line |
+//! | `unsent` | the names that are listed as invited, though their invitation has yet to be written, one to a line |
 //! | `orders` | the era of each forced recovery and rollback that has been signed, one to a line |
 //! | `withheld-orders` | the eras of those that were never put in force |
 //! | `spare-states/` | the states of forced orders that too few peers had |
@@ -16,6 +18,7 @@
 //! | `office.lock` | nothing; locked while a command works here |
 
 mod amendments;
+mod deliveries;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -30,6 +33,7 @@ use swarmstep_trust::{
     Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Revocation, SignedCharter, VolunteerKey,
 };
 
+use self::deliveries::{DELIVERED_FILE, UNSENT_FILE};
 pub use self::orders::Risk;
 use self::orders::{ORDERS_FILE, WARRANTS_FILE};
 use crate::Member;
@@ -58,6 +62,8 @@ pub enum OfficeError {
     NoKey(PathBuf),
     #[error("nobody called \"{name}\" has been invited: the names are in {list}")]
     Unknown { name: Name, list: PathBuf },
+    #[error("nobody called \"{name}\" has been invited: do you mean \"{like}\"? `swarmstep volunteers` lists them all")]
+    Misspelt { name: Name, like: Name },
     #[error("\"{0}\" already has an invitation that may vote: revoke it first, and then invite them without a vote")]
     HasVote(Name),
     #[error("\"{0}\" already has an invitation without a vote: revoke it first, and then invite them with one")]
@@ -142,6 +148,8 @@ impl Office {
             PEERS_FILE,
             MEMBERS_FILE,
             VOLUNTEERS_FILE,
+            DELIVERED_FILE,
+            UNSENT_FILE,
             ORDERS_FILE,
             WARRANTS_FILE,
             ORIGINAL_FILE,
@@ -260,6 +268,8 @@ impl Office {
     /// Takes note that a peer has proved `name`'s open invitation to be revoked. That shows the folder to be out of date.
     pub fn catch_up_with_revocation(&self, name: &Name) -> Result<(), OfficeError> {
         Certainty::default().write(&self.folder)?;
+        let key = self.organiser.invite(name, self.standing(name)?.revocations).volunteer().key;
+        self.note_delivered([self.revocation_of(key)])?;
         self.note(Deed::Revoked, &[name])
     }
 
@@ -312,11 +322,7 @@ impl Office {
     }
 
     /// An invitation with which to call on the swarm, at `peers` or else the usual ones.
-    pub fn own_invitation(&self, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        self.invite_as(Deed::Invited, &OWN_NAME.parse().expect("it is a plain word"), peers)
-    }
-
-    /// The same without a vote, and without noting it in the list. It must not leave this process.
+    /// It has no vote, and is not noted in the list. It must not leave this process.
     pub fn passing_invitation(&self, peers: &[Place]) -> Result<Invitation, OfficeError> {
         let name = OWN_NAME.parse().expect("it is a plain word");
         let invitation = self.organiser.invite_without_vote(&name, self.standing(&name)?.revocations);
@@ -351,7 +357,11 @@ impl Office {
     pub fn revoke(&self, name: &Name, peers: &[Place]) -> Result<Notice, OfficeError> {
         let (peers, revocations) = (self.or_usual(peers)?, self.standing(name)?.revocations);
         if !self.has_heard_of(name)? && self.knows_all_volunteers()? {
-            return Err(OfficeError::Unknown { name: name.clone(), list: self.folder.join(VOLUNTEERS_FILE) });
+            let (part, name) = (name.as_str().to_lowercase(), name.clone());
+            return Err(match self.volunteers()?.into_keys().find(|it| it.as_str().to_lowercase().contains(&part)) {
+                Some(like) => OfficeError::Misspelt { name, like },
+                None => OfficeError::Unknown { name, list: self.folder.join(VOLUNTEERS_FILE) },
+            });
         }
         self.note(Deed::Revoked, &[name])?;
         let sign = |serial| self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);
@@ -420,7 +430,8 @@ impl Office {
     fn lines<T>(&self, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>, OfficeError> {
         let file = self.folder.join(name);
         let bytes = file::read(&file)?.unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
+        // An editor may have put a byte order mark first, for UTF-8 or UTF-16.
+        let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| !text.is_empty());
         lines.map(|(line, text)| parse(text).ok_or_else(|| OfficeError::Line { file: file.clone(), line })).collect()
     }

@@ -9,8 +9,8 @@ use clap::Args;
 use encoding_rs::{Encoding, UTF_8};
 use swarmstep_node::office::OWN_NAME;
 use swarmstep_node::trust::{Invitation, Name};
-use unicode_normalization::UnicodeNormalization;
 
+use crate::names::{as_typed, identity};
 use crate::sheet::{self, Sheet, SheetError};
 
 const MAX_FILE_BYTES: usize = 64 << 20;
@@ -72,7 +72,8 @@ impl List {
         let (text, used) = sheet::decode(bytes, form.encoding);
         let sheet = Sheet::parse(&text, &form.columns[0])?;
         let columns = form.columns.iter().map(|title| sheet.column(title)).collect::<Result<Vec<_>, _>>()?;
-        let texts: Vec<_> = sheet.rows.iter().map(|(line, cells)| (*line, as_typed(cells, &columns))).collect();
+        let name = |cells: &[String]| as_typed(&Vec::from_iter(columns.iter().map(|&at| &*cells[at])).join(" "));
+        let texts: Vec<_> = sheet.rows.iter().map(|(line, cells)| (*line, name(cells))).collect();
         let is_guess = form.encoding.is_none() && used.output_encoding() != UTF_8;
         if let Some((line, text)) = texts.iter().find(|(_, text)| is_guess && !text.is_ascii()) {
             let used = used.name();
@@ -82,10 +83,10 @@ impl List {
         }
         let (mut names, mut flaws, mut lines) = (Vec::new(), Vec::new(), HashMap::new());
         for (line, text) in texts {
-            let first = *lines.entry(text.to_lowercase()).or_insert(line);
+            let first = *lines.entry(identity(&text)).or_insert(line);
             let flaw = match text.parse::<Name>() {
                 Err(error) => error.to_string(),
-                Ok(_) if text.eq_ignore_ascii_case(OWN_NAME) => "that is your own peers' name".into(),
+                Ok(_) if identity(&text) == OWN_NAME => "that is your own peers' name".into(),
                 Ok(_) if first < line => format!("line {first} has it too, and each person needs a name of their own"),
                 Ok(name) => {
                     names.push(name);
@@ -114,13 +115,6 @@ impl List {
         let rows = rows.filter_map(|(name, (_, cells))| Some(fill(cells, by_name.get(name)?.to_string())));
         sheet::encode(self.sheet.delimiter, [fill(self.sheet.header, INVITATION_COLUMN.into())].into_iter().chain(rows))
     }
-}
-
-/// A row's name as a keyboard gives it, so that `revoke` can be told it. A comma would make it two in a list of voters.
-fn as_typed(cells: &[String], columns: &[usize]) -> String {
-    let text: String = columns.iter().map(|&column| cells[column].replace(',', " ") + " ").collect();
-    let words: Vec<_> = text.split_whitespace().collect();
-    words.join(" ").replace('\u{2019}', "'").nfc().collect()
 }
 
 #[cfg(test)]
@@ -159,6 +153,7 @@ mod tests {
     fn a_list_that_could_be_misread_is_refused_with_its_lines() {
         for (file, words) in [
             ("ada\nben\n", "no header names a column \"name\""),
+            ("Sign-ups\nTime,Your name\n9,ada\n", "Its columns seem to be \"Time\", \"Your name\""),
             ("name\n\n", "no row below"),
             ("name,note\nada,\"hello\nben,\n", "line 2 opens a quote"),
             ("name,email\nLovelace, Ada,a@b\n", "line 2 has more cells"),

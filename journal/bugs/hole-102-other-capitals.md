@@ -1,0 +1,20 @@
+# HOLE 102: other capitals give a revoked name a new invitation
+
+**Fixed.** All commands compare names in one way.
+
+## How it showed
+
+An independent test of the organiser's tools found it. "mallory jones" was revoked, and the sheet's capitals were tidied. The same row got a new invitation.
+
+## Cause
+
+Capitals were ignored within a list, and nowhere else.
+
+## Fix
+
+`names::identity` ignores capitals, blanks and Unicode's forms of one letter. `invite`, lists and `revoke` take a name for the one in the folder that has the same identity.
+An older folder may have two such spellings as two people. The exact one is then taken, a third is refused, and `revoke` names the other.
+
+## Tests
+
+`a_name_is_revoked_as_the_sheet_has_it_and_stays_so_in_other_capitals` in crates/cli/tests/invitations.rs, and the test in crates/cli/src/names.rs.
