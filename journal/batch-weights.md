@@ -33,11 +33,11 @@ For each, one padded row and an accumulation of two and three rows were weighed,
 
 ## What it rests on
 
-`_engine_run_backward`, `OutputGraph.call_user_compiler` and the saved values of autograd's nodes are private to PyTorch. The tests pass on 2.8 and 2.16, and older versions were not tried.
+`_engine_run_backward`, `OutputGraph.call_user_compiler` and the saved values of autograd's nodes are private to PyTorch. The tests pass on 2.16. Those of compiled code and `test_weighing.py` also pass on 2.8 but for one: there a fused loss in compiled code is refused even if its class is causal. No other version was tried.
 
 ## What it cannot see
 
-- A loop's own mean that is written as a product, such as `(losses * weights).sum()`, has no count. It weighs by rows.
+- A loop's own mean that is written as a product, such as `(losses * weights).sum()`, has no count. It is refused if it is of log-probabilities and the model has an `Embedding`, and otherwise weighs by rows.
 - A batch with no label, whose count is clamped to 1, weighs 1.
 - A loss that relates a batch's rows to each other has no exact weight, and is warned of only if its counts show that.
 

@@ -35,7 +35,7 @@ class _Hook:
         return functools.partial, (logging.getLogger("swarmstep").log, logging.NOTSET, "")
 
     def __call__(self, _module: nn.Module, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
-        if not torch.is_grad_enabled() or torch.compiler.is_exporting():
+        if not torch.is_grad_enabled() or _is_exporting():
             return
         if not torch.compiler.is_dynamo_compiling():
             self._mark(arguments, keywords, output)
@@ -73,12 +73,18 @@ class _Hook:
 skip_code(_Hook.__call__.__code__)
 
 
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator,unused-ignore]
+def _is_exporting() -> bool:
+    """This must not be traced, since PyTorch 2.8 would then always find it true."""
+    return torch.compiler.is_exporting()
+
+
 def _loss_of(output: Any) -> Tensor | None:
     if isinstance(output, Mapping):
         loss = output.get("loss")
-    elif isinstance(output, tuple | list) and output:
+    elif isinstance(output, (tuple, list)) and output:
         # It comes first in `transformers`, and after the logits in nanoGPT.
-        loss = next((it for it in output if isinstance(it, Tensor) and it.requires_grad and it.ndim == 0), output[0])
+        loss = ([it for it in output if isinstance(it, Tensor) and it.requires_grad and it.ndim == 0] or output)[0]
     else:
         loss = getattr(output, "loss", output)
     return loss if isinstance(loss, Tensor) and loss.requires_grad and loss.numel() == 1 else None

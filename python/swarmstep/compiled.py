@@ -9,7 +9,7 @@ import inspect
 import math
 import operator
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, cast
 
 import torch
 from torch import Tensor, fx
@@ -23,12 +23,16 @@ _NO_CALL = -1
 _DIVISIONS = (operator.truediv, operator.itruediv, torch.div, torch.divide, torch.true_divide, "div", "div_", "divide")
 _CROSS_ENTROPIES = (functional.cross_entropy, functional.nll_loss)
 
+_Note = tuple[fx.Node, bool | None, Term, Any]
+"""Where a term ends, whether that holds only inside a call or only outside one, the term, and its count's sources."""
+
 
 def mark(loss: Tensor, call: Call, key: int) -> None:
     """Does the work of `means.mark` in code that is being traced. `key` stands for the module."""
     count = loss.new_zeros(()) if call.declared_count is None else torch.as_tensor(call.declared_count)
     flags = [int(call.has_tokens), int(call.has_items), int(call.declared_count is not None)]
-    loss.copy_(_watched(loss.clone(), count, f"call {call.module}", [key, call.rows, call.uses_of_a_label, *flags]))
+    # `_annotate` puts the result in the place of the loss.
+    _watched(loss, count, f"call {call.module}", [key, call.rows, call.uses_of_a_label, *flags])
 
 
 @functools.cache
@@ -44,24 +48,40 @@ def intercept() -> None:
     OutputGraph.call_user_compiler = annotating  # type: ignore[method-assign,assignment]
 
 
-def _annotate(module: fx.GraphModule, outer_key: int) -> None:
-    nodes = list(module.graph.nodes)
+def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) -> Origin | None:
+    """If the graph around this one divides its result, a sum is left for that graph to report: this is its origin."""
+    nodes, left = list(module.graph.nodes), None
     # The innermost call that each node's loss is part of.
     keys: dict[fx.Node, int] = {}
     for node in nodes:
         if "swarmstep" in str(node.target) and "watched" in str(node.target):
             keys = dict.fromkeys(_losses_in(node), node.args[3][0]) | keys
+            for later in nodes[nodes.index(node) + 1 :]:
+                later.replace_input_with(node.args[0], node)
     notes: dict[tuple[fx.Node, bool | None], tuple[Term, Any, int]] = {}
     for node in nodes:
-        if not _is_fused(node):
-            for name in (it.target for it in node.all_input_nodes if it.op == "get_attr"):
-                if isinstance(inner := getattr(module, name, None), fx.GraphModule):
-                    _annotate(inner, keys.get(node, outer_key))
-        for place, is_for_calls, term, sources in _terms(node, keys) if _is_loss(node) else ():
+        found = list(_terms(node, keys)) if _is_loss(node) else []
+        if any(map(_is_fused, [node, *node.all_input_nodes])) and getattr(_example(node), "ndim", None) == 0:
+            found = [(node, None, means.hidden(None), [])] if _example(node).is_floating_point() else []
+        if is_divided and found and found[0][2].kind == Kind.SUM:
+            found, left = [], Origin(False, found[0][2].sums_labels, False, False, None)
+        # A checkpoint has a graph of its own.
+        for name in (it.target for it in node.all_input_nodes if it.op == "get_attr" and not _is_fused(node)):
+            if isinstance(inner := getattr(module, name, None), fx.GraphModule):
+                result = next((it for it in node.users if _is_loss(it) and any(_divisions_of(it))), None)
+                if origin := _annotate(inner, keys.get(node, outer_key), is_divided=result is not None):
+                    found += _divided_sums(cast(fx.Node, result), origin, keys)
+        for place, is_for_calls, term, sources in found:
             notes.setdefault((place, is_for_calls), (term, sources, keys.get(place, outer_key)))
     for (place, is_for_calls), (term, sources, key) in notes.items():
         # Whether the whole graph lies inside a call is known only when it runs.
-        flags = [is_for_calls is not False, is_for_calls is not True, term.counts_labels, term.is_staged]
+        flags = [
+            is_for_calls is not False,
+            is_for_calls is not True,
+            term.counts_labels,
+            term.is_staged,
+            term.sums_labels,
+        ]
         users = list(place.users)
         with module.graph.inserting_after(place):
             noted = module.graph.call_function(_watch, (place, term.kind.value, [key, *map(int, flags)], sources))
@@ -70,19 +90,18 @@ def _annotate(module: fx.GraphModule, outer_key: int) -> None:
             user.replace_input_with(place, noted)
     if notes:
         module.recompile()
+    return left
 
 
-def _terms(node: fx.Node, keys: dict[fx.Node, int]) -> Iterator[tuple[fx.Node, bool | None, Term, Any]]:
-    """If the node is a reduction: where its term ends, whether that holds only inside or only outside a call, the
-    term, and what its count is worked out from."""
+def _terms(node: fx.Node, keys: dict[fx.Node, int]) -> Iterator[_Note]:
+    """Those that the node makes, if it is a reduction."""
     values = [it for it in node.all_input_nodes if _has_gradient(it)]
-    if any(map(_is_fused, node.all_input_nodes)) or _is_fused(node):
-        yield node, None, means.hidden(None), []
     if all(map(_holds_losses, values)):
         return
     last = reduction = _example(node).grad_fn
-    # Some functions, such as `kl_div`, divide a sum by themselves.
-    while reduction.name().startswith(("Div", "Neg", "ToCopy")):
+    # Some functions, such as `kl_div`, divide a sum by themselves. Later code may have changed the result in place.
+    is_changed = any(_example(it) is _example(node) for it in node.graph.nodes if it is not node)
+    while reduction.name().startswith(("DivB", "NegB", "ToCopy", "MulB", "AddB", "SubB")):
         reduction = reduction.next_functions[0][0]
     origin, how = Origin.of(reduction, _example(values[0]).shape), means.reduction_of(reduction)
     given = _arguments(node) if node.target in (*_CROSS_ENTROPIES, functional.kl_div) else {}
@@ -98,17 +117,25 @@ def _terms(node: fx.Node, keys: dict[fx.Node, int]) -> Iterator[tuple[fx.Node, b
         stages = (it for it in node.graph.nodes if _has_gradient(it) and _example(it).grad_fn is origin.row_stage)
         staged = [it for one in stages for it in one.all_input_nodes] if origin.row_stage is not None else []
         yield node, None, origin.mean(None, None), {"rows": staged[0]} if staged else {"values": values[0]}
-    elif last.name().startswith(("Div", "NllLoss", "Generated")) and given.get("reduction") != "sum":
+    elif not is_changed and last.name().startswith(("Div", "NllLoss", "Generated")) and given.get("reduction") != "sum":
         yield node, None, means.hidden(None), []
-    elif (how == means.SUM or given) and (divisions := list(_divisions_of(node))):
+    elif how == means.SUM or given:
         origin = origin._replace(are_log_probabilities=origin.are_log_probabilities or node.target in _CROSS_ENTROPIES)
+        total = origin.total(None)
+        # Values from before a break in the graph may be anything.
+        total.sums_labels |= values[0].op == "placeholder"
+        yield from list(_divided_sums(node, origin, keys)) or [(node, None, total, [])]
+    else:
+        yield node, None, Term(Kind.OTHER, None), []
+
+
+def _divided_sums(total: fx.Node, origin: Origin, keys: dict[fx.Node, int]) -> Iterator[_Note]:
+    if divisions := list(_divisions_of(total)):
         of_call = [it for it in divisions if keys.get(it) == keys.get(divisions[0])]
         of_loop = next((it for it in divisions if isinstance(_example(it.args[1]), Tensor)), divisions[0])
         term = origin.divided_sum(None, [], getattr(_example(of_loop.args[1]), "dtype", None))
         yield of_loop, False, term, [of_loop.args[1]]
         yield of_call[-1], True, term, [it.args[1] for it in of_call]
-    else:
-        yield node, None, Term(Kind.SUM if how == means.SUM or given else Kind.OTHER, None), []
 
 
 def _arguments(node: Any) -> dict[str, Any]:
@@ -188,14 +215,15 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
         module, declared = what.removeprefix("call "), count.clone() if is_declared else None
         one.compiled_calls[key] = Call(module, rows, bool(has_tokens), bool(has_items), declared, uses)
         return coefficient.clone()
-    key, holds_in_call, holds_in_loop, counts_labels, is_staged, classes = numbers
+    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, classes = numbers
     call, kind = one.compiled_calls.get(key) or one.enclosing_call(), Kind(what)
     if holds_in_call if call else holds_in_loop:
         term = means.hidden(call) if kind == Kind.HIDDEN else Term(kind, call)
         if kind in (Kind.CROSS_ENTROPY, Kind.MEAN, Kind.DIVIDED_SUM):
             term = Term(kind, call, [count.clone()], bool(counts_labels), bool(is_staged), classes)
         term.coefficient = coefficient.sum()
-        one.reveal([(one.divided_outside() or term) if kind == Kind.SUM else term])
+        term.sums_labels = bool(sums_labels or (call and call.has_tokens))
+        one.reveal([term])
     return coefficient.clone()
 
 

@@ -72,6 +72,8 @@ class Term:
     is_staged: bool = False
     """Whether its values were reduced before, so that the count may be one of channels, and not follow the rows."""
     classes: int = 0
+    sums_labels: bool = False
+    """Whether it is a sum of log-probabilities, or a call's sum over rows that have many labels."""
     coefficient: Count | None = None
     if_sum: "Term | None" = None
     """What a hidden term is if it turns out to be a sum, which the code around it has divided."""
@@ -118,10 +120,20 @@ class Origin(NamedTuple):
         is_staged = self.is_staged and not self.are_selected
         return Term(Kind.MEAN, call, [size], self.are_selected and self.are_log_probabilities, is_staged)
 
+    def total(self, call: Call | None) -> Term:
+        return Term(Kind.SUM, call, sums_labels=self.are_log_probabilities or bool(call and call.has_tokens))
+
     def divided_sum(self, call: Call | None, divisors: list[Count | None], dtype: torch.dtype | None) -> Term:
         """`dtype` is the divisor's, if that is a tensor."""
         counts_labels = dtype is not None and (self.are_log_probabilities or not dtype.is_floating_point)
-        return Term(Kind.DIVIDED_SUM, call, divisors, counts_labels, self.row_stage is not None)
+        return Term(
+            Kind.DIVIDED_SUM,
+            call,
+            divisors,
+            counts_labels,
+            self.row_stage is not None,
+            sums_labels=self.are_log_probabilities,
+        )
 
 
 def hidden(call: Call | None) -> Term:
@@ -145,6 +157,8 @@ class Reader:
     def __init__(self, hooks: ExitStack) -> None:
         self._hooks = hooks
         self._terms: dict[tuple[Any, int], Term] = {}
+        # By their divisions, since several may be added up before one.
+        self._hidden_sums: dict[Any, Term] = {}
 
     def read(self, loss: Tensor, call: Call | None) -> list[Term]:
         todo: list[tuple[Any, int, Call | None, _Divisions]] = [(loss.grad_fn, loss.output_nr, call, ())]
@@ -167,7 +181,8 @@ class Reader:
                 # A function that is given losses is taken to pass them on, unless it shows terms of its own.
                 term = self._add(Term(Kind.PENALTY, call) if numbers else hidden(call), node, output)
                 if divisions:
-                    term.if_sum, division = self._divided_sum(Origin(False, False, False, False, None), divisions)
+                    divided, division = self._divided_sum(Origin(False, False, False, False, None), divisions)
+                    term.if_sum = self._hidden_sums.setdefault(division, divided)
                     self._note_coefficient(term.if_sum, division, 0)
             else:
                 self._add_reduction(node, call, divisions)
@@ -200,9 +215,9 @@ class Reader:
             sizes = shape if origin.row_stage is None else _shape(*_inputs(origin.row_stage)[0])[:1]
             self._add(origin.mean(call, math.prod(sizes)), node)
         elif reduction == SUM and divisions:
-            self._add(*self._divided_sum(origin, divisions))
+            self._add(*self._divided_sum(origin, divisions)).sums_labels = origin.total(call).sums_labels
         else:
-            self._add(Term(Kind.SUM if reduction == SUM else Kind.OTHER, call), node)
+            self._add(origin.total(call) if reduction == SUM else Term(Kind.OTHER, call), node)
 
     def _divided_sum(self, origin: Origin, on_the_way: _Divisions) -> tuple[Term, Any]:
         """The term, and the division at which it ends.

@@ -16,7 +16,7 @@ from torch import Tensor
 from torch._subclasses.fake_tensor import is_fake
 
 from . import means
-from .means import Call, Count, Term
+from .means import Call, Count, Kind, Term
 
 readers: "weakref.WeakSet[object]" = weakref.WeakSet()
 """Losses are read only while this has a member."""
@@ -44,14 +44,13 @@ class Pass:
         """The call whose loss the function that autograd is now running has made."""
         return next((it.call for it in _hiding_terms() if it.call), None)
 
-    def divided_outside(self) -> Term | None:
-        """The term of a sum that this function returns, if the code around it has divided that."""
-        return next((it.if_sum for it in _hiding_terms() if it.if_sum), None)
-
     def reveal(self, terms: Sequence[Term]) -> None:
         """That function, which is a checkpoint or compiled code, shows the terms that it had hidden."""
         if terms:
-            hiding = _hiding_terms()
+            hiding, sums = _hiding_terms(), [it for it in terms if it.kind == Kind.SUM]
+            if sums and (divided := next((it.if_sum for it in hiding if it.if_sum), None)):
+                divided.sums_labels = any(it.sums_labels for it in sums)
+                terms = [divided, *(it for it in terms if it not in sums)]
             self.terms = [*terms, *(it for it in self.terms if it not in hiding and it not in terms)]
 
 

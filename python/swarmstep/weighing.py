@@ -112,7 +112,7 @@ class Weigher:
             self._refuse_unreadable(share)
         counted = [it for it in shares if it.leads]
         if not counted or step.has_others_rows:
-            self._check_that_counts_follow_rows(shares, step.rows)
+            self._check_that_counts_follow_rows(shares, step)
             return Decision(None, step.shortfall)
         if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
             return Decision(shares[0].weight, 1.0)
@@ -167,11 +167,15 @@ class Weigher:
             if has_tokens and not any(it.factors for it in share.terms):
                 self.refuse("its rows have many labels, and its loss is neither a mean nor a sum over a count")
 
-    def _check_that_counts_follow_rows(self, shares: Sequence[Share], rows: Sequence[int]) -> None:
-        are_batches = len(shares) == len(rows)
+    def _check_that_counts_follow_rows(self, shares: Sequence[Share], step: Step) -> None:
+        rows, are_batches = step.rows, len(shares) == len(step.rows)
         groups = zip(([it] for it in shares), rows, strict=True) if are_batches else [(list(shares), sum(rows))]
         for group, size in groups:
-            if counts := {float(term.count) for it in group for term in it.terms if term.factors}:
+            terms = [term for it in group for term in it.terms]
+            undivided = [it for it in terms if _is_undivided(it, round(len(shares) * step.shortfall), size)]
+            if self.takes_tokens and any(it.sums_labels for it in undivided):
+                self.refuse("its loss is a sum over labels that is not seen to be divided by their count")
+            if counts := {float(it.count) for it in terms if it.factors and it not in undivided}:
                 before = self._counts_by_rows.setdefault((size, len(group)), counts)
                 if not before & counts:
                     self.refuse("its loss is the mean of more or fewer values than another's with as many rows")
@@ -228,6 +232,12 @@ def _are_accumulated(shares: Sequence[Share], rows: Sequence[float]) -> bool:
         are_equal((it.coefficient / size for it, size in zip(shares, sizes, strict=True) if size), _ROUGH)
         for sizes in ways
     )
+
+
+def _is_undivided(term: Term, batches: int, rows: int) -> bool:
+    """Whether it is a sum that has been divided by nothing but the number of accumulated batches."""
+    is_the_loops = term.kind == Kind.DIVIDED_SUM and not term.may_be_weight
+    return term.kind == Kind.SUM or (is_the_loops and float(term.count) == batches != rows)
 
 
 def _share_a_divisor(terms: Sequence[Term]) -> bool:

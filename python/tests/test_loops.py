@@ -113,7 +113,7 @@ def answers(rows):
 
 
 def floats(rows):
-    return {"labels": INPUTS[rows, :3] / VOCABULARY}
+    return {"labels": INPUTS[rows, :5] / VOCABULARY}
 
 
 def bytes_(rows):
@@ -126,10 +126,11 @@ TASKS = {name: Task(MODELS[name]) for name in ("causal", "masked", "seq2seq", "o
     "lora": Task(lora),
     "prompt": Task(prompt),
     "answers": Task(lambda: bert(transformers.BertForQuestionAnswering), answers),
-    "multi-label": Task(lambda: bert(transformers.BertForSequenceClassification, num_labels=3), floats),
+    "multi-label": Task(lambda: bert(transformers.BertForSequenceClassification, num_labels=5), floats),
     "bytes": Task(net(zero_padded), bytes_),
     "checkpointed": Task(net(lambda *given: checkpoint(zero_padded, *given, use_reentrant=False)), bytes_),
-    "by channel": Task(net(lambda scores, labels: (scores[:, 0, :3] - labels).square().mean(0).mean()), floats),
+    "by channel": Task(net(lambda scores, labels: (scores[:, 0, :5] - labels).square().mean(0).mean()), floats),
+    "regression": Task(net(lambda scores, labels: (scores[:, 0, :5] - labels).square().mean().mul_(2)), floats),
     "two means": Task(TwoMeans, lambda rows: {"labels": LABELS[rows] / VOCABULARY}),
     "side loss": Task(Detector, lambda rows: {"wanted": LABELS[rows]}),
     "added terms": Task(MODELS["masked"], loss=with_added_terms),
@@ -266,6 +267,7 @@ CASES = [
     ("checkpointed", "bare", 3, plain),
     ("checkpointed", "compiled loss", 3, plain),
     ("by channel", "compiled", 1, plain),
+    ("regression", "compiled loss", 3, plain),
     ("two means", "compiled", 3, plain),
     ("own mask", "compiled loss", 3, plain),
     ("sum for each row", "compiled", 3, plain),

@@ -19,6 +19,7 @@ from test_tokens import (
 )
 from torch import nn
 from torch.nn.functional import cross_entropy
+from torch.utils.checkpoint import checkpoint
 
 masked = MODELS["masked"]
 
@@ -168,9 +169,30 @@ def test_a_fused_loss_is_counted_if_its_class_is_causal(office, is_compiled):
     assert_matches(model, reference, optimizer)
 
 
+def total(scores, labels):
+    return cross_entropy(scores.flatten(0, 1), labels.flatten(), reduction="sum")
+
+
+def count(rows):
+    return (LABELS[rows] >= 0).sum()
+
+
+@pytest.mark.parametrize(("is_reentrant", "is_compiled"), [(False, False), (True, False), (False, True)])
+def test_a_sum_that_is_made_in_checkpointed_chunks_weighs_by_its_divisor(office, is_reentrant, is_compiled):
+    def loss(model, rows):
+        chunks = zip(model.table(INPUTS[rows]).split(4, 1), LABELS[rows].split(4, 1), strict=True)
+        return sum(checkpoint(total, *it, use_reentrant=is_reentrant) for it in chunks) / count(rows)
+
+    model, reference, optimizer = begin(office, OwnCausal)
+    called = torch.compile(loss, backend="aot_eager", fullgraph=True) if is_compiled else loss
+    train(optimizer, lambda rows: called(model, rows))
+    assert_matches(model, reference, optimizer, loss)
+
+
 UNKNOWN = {
     "fused": (net(lambda scores, labels: Fused.apply(scores.flatten(0, 1), labels.flatten())), loss_of),
     "selected": (OwnCausal, lambda model, rows: model.table(INPUTS[rows])[LABELS[rows] >= 0].square().mean()),
+    "product": (OwnCausal, lambda model, rows: total(model.table(INPUTS[rows]), LABELS[rows]) * (1 / count(rows)) / 1),
     "selected by channel": (net(lambda scores, labels: scores[labels >= 0].square().mean(0).mean()), loss_of),
 }
 
