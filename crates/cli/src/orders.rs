@@ -292,6 +292,9 @@ impl Sign {
         }
         writeln!(io::stdout(), "{}", Office::open(&self.dir)?.approve(&request, risk)?)?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
+        if matches!(request.subject, Subject::Order(_)) {
+            eprintln!("If you do not, or it says that nothing was ordered, run `swarmstep sign --abandon` here.");
+        }
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -308,7 +311,8 @@ impl Options {
         question: fn(&mut Visit) -> Answer<T>,
     ) -> Result<(Visit, Answer<T>), Failure> {
         self.office()?.map(|office| crate::revoke::deliver_pending(&office, &self.peers)).transpose()?;
-        // Each further turn takes a revocation that the key has signed.
+        let mut chosen = None;
+        // Each further turn takes a revocation that the key has signed, but for one that chooses between two histories.
         loop {
             let office = self.office()?;
             let invitation = office.as_ref().map(|office| office.passing_invitation(&self.peers)).transpose()?;
@@ -318,8 +322,14 @@ impl Options {
             let mut meter = Meter::new();
             let mut visit = Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?;
             visit.exclude(revocations);
+            chosen.map(|peer| visit.go_by(peer)).transpose()?;
             wish.into_iter().for_each(|wish| visit.verify(wish));
             let answer = question(&mut visit);
+            if let Some(peer) = self.peers.first().filter(|_| visit.has_conflict() && chosen.is_none()) {
+                println!("The run has two histories. This goes by that of {peer}, the first peer that was named.");
+                chosen = Some(peer);
+                continue;
+            }
             let (Some(own), Err(FetchError::Start(StartError::Join(JoinError::Revoked(name))))) = (own, &answer) else {
                 return Ok((visit, answer));
             };

@@ -262,6 +262,17 @@ impl Visit {
         self.visitor.amendments_in_reach()
     }
 
+    /// See [`Visitor::has_conflict`].
+    pub fn has_conflict(&self) -> bool {
+        self.visitor.has_conflict()
+    }
+
+    /// See [`Visitor::go_by`].
+    pub fn go_by(&mut self, peer: &Place) -> Result<(), FetchError> {
+        let addresses = self.runtime.block_on(places::resolve(std::slice::from_ref(peer)));
+        (!addresses.is_empty()).then(|| self.visitor.go_by(addresses)).ok_or(VisitError::NoAnswer.into())
+    }
+
     /// See [`Visitor::newest`].
     pub fn newest(&self) -> AnchorId {
         self.visitor.newest()

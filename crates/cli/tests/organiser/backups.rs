@@ -116,6 +116,10 @@ fn orders_of_two_folders_that_know_nothing_of_each_other_lose_nothing_until_a_th
     assert_eq!((run.anchor("ada").floor, run.anchor("ben").floor), (ours.floor, theirs.floor));
     assert!(files.iter().all(|file| file.exists()));
 
+    // The named peer chooses the history, and not the folder that stands in for a key which is offline.
+    let said = run.attempt(&format!("recover --dir ben --offline --force --peer {}", ada.place)).said;
+    assert!(said.contains(&format!("never goes back beyond epoch {},", ours.floor.rank.epoch)), "{said}");
+
     let said = run.succeed(&format!("recover --dir office --yes --force --peer {}", ada.place));
     assert!(said.contains("the run has a second history"), "{said}");
     let era = run.anchor("ada").id.era;

@@ -407,8 +407,9 @@ impl fmt::Display for Warning {
             ),
             Self::SetAside { epoch, seal, checkpoints } => write!(
                 f,
-                "the run has gone on without a checkpoint that may have been saved, as after an order or a fork, and \
-                 this peer keeps it: epoch {epoch}, the newest of {checkpoints} set aside. Take it out with swarmstep \
+                "the run is not known to have gone on from a checkpoint that may have been saved, as after an order, a \
+                 fork or a very long absence, and this peer keeps it: epoch {epoch}, the newest of {checkpoints} set \
+                 aside. Take it out with swarmstep \
                  export FILE --dir FOLDER --offline --seal {seal}, or have the organiser go back to it with swarmstep \
                  rollback --seal {seal}. To be rid of it, delete states/{epoch:012}-{seal}* in this peer's folder"
             ),

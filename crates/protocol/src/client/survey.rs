@@ -73,6 +73,8 @@ pub(super) struct Survey {
     passes: Arc<dyn Passes>,
     /// Each with the time at which to try it next.
     addresses: BTreeMap<SocketAddr, Time>,
+    /// If there are any, it calls at no others until it has the whole log of a peer at one of these.
+    first_addresses: Vec<SocketAddr>,
     sources: BTreeMap<PeerId, Source>,
     /// Those who have sent something false. They are not asked again.
     liars: BTreeSet<PeerKey>,
@@ -109,6 +111,7 @@ impl Survey {
             verifier: arrival.verifier.clone(),
             passes: arrival.passes.clone(),
             addresses: arrival.addresses.iter().take(MAX_ADDRESSES_KEPT / 4).map(|&address| (address, now)).collect(),
+            first_addresses: Vec::new(),
             sources: BTreeMap::new(),
             liars: BTreeSet::new(),
             has_conflict: false,
@@ -124,6 +127,13 @@ impl Survey {
             has_rendezvous: arrival.charter.clauses.rendezvous,
             asked_rendezvous: None,
         }
+    }
+
+    /// Gives up the log of the visitor's own disk for an `empty` one, which the peer at these addresses is to fill.
+    pub fn follow(&mut self, empty: AnchorLog, addresses: Vec<SocketAddr>) {
+        self.shown = std::mem::replace(&mut self.anchors, empty).orders_to_show();
+        self.addresses.extend(addresses.iter().map(|&address| (address, self.now)));
+        self.first_addresses = addresses;
     }
 
     pub fn holdings(&self) -> impl Iterator<Item = (PeerId, &Holdings)> + Clone {
@@ -354,6 +364,9 @@ impl Survey {
         if last.is_some() || holdings.anchor <= before {
             self.compare(from, holdings.anchor, last, outcome);
         }
+        if holdings.anchor <= self.anchors.id() {
+            self.first_addresses.clear();
+        }
         self.answered_at.get_or_insert(self.now);
         let saved = holdings.saved.map(|saved| saved.rank);
         if let Some(saved) = saved.filter(|_| self.claims.len() < MAX_ADDRESSES_KEPT) {
@@ -448,6 +461,7 @@ impl Survey {
 
         let reached: BTreeSet<SocketAddr> = self.sources.values().filter_map(|source| source.address).collect();
         let due = self.addresses.iter_mut().filter(|(address, due)| self.now >= **due && !reached.contains(address));
+        let due = due.filter(|(address, _)| self.first_addresses.is_empty() || self.first_addresses.contains(address));
         let mut due = Vec::from_iter(due.filter(|_| self.sources.len() < MAX_SOURCES));
         due.sort_by_key(|(_, due)| **due);
         for (&address, due) in due.into_iter().take(GREETINGS_PER_TICK) {

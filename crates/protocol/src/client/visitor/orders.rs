@@ -2,6 +2,7 @@
 //! taken effect.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
@@ -9,7 +10,7 @@ use swarmstep_tensor::Hash;
 use super::Visitor;
 use super::warrants::{are_enough, signers_and_absent, speak_for_all, successors};
 use crate::client::request::Wish;
-use crate::types::anchor::{Anchor, AnchorBody, AnchorId, MAX_SUPERSEDED, Order, Tier, Voter};
+use crate::types::anchor::{Anchor, AnchorBody, AnchorId, AnchorLog, MAX_SUPERSEDED, Order, Tier, Voter};
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::ids::{Epoch, PeerId, SealName};
 use crate::types::seal::Seal;
@@ -125,6 +126,16 @@ impl Visitor {
     /// The most amendments that a peer in reach knows of.
     pub fn amendments_in_reach(&self) -> usize {
         self.survey.answers().map(|(_, holdings)| holdings.amendments).max().unwrap_or(0)
+    }
+
+    /// Whether the peers in reach, or they and its own disk, have two logs.
+    pub fn has_conflict(&self) -> bool {
+        self.survey.has_conflict
+    }
+
+    /// Has it go by the log of the peer at these addresses, whatever its own disk and the others say. Call it before the rest.
+    pub fn go_by(&mut self, addresses: Vec<SocketAddr>) {
+        self.survey.follow(AnchorLog::new(&self.charter, *self.survey.anchors.organiser()), addresses);
     }
 
     /// The place of the newest anchor in reach.
