@@ -1,6 +1,7 @@
 //! `swarmstep amend`: changes the settings of a running swarm, or pauses, resumes or ends it.
 
 mod changes;
+mod close;
 mod forecast;
 #[cfg(test)]
 mod tests;
@@ -80,7 +81,8 @@ impl Command {
         let footing = match quorum? {
             Quorum::Unknown => return Err(orders::Problem::NoAnswer.into()),
             Quorum::Working | Quorum::InReach => visit.footing(PATIENCE)?,
-            _ => None,
+            Quorum::Lacking if self.changes.only_closes() => return close::without_quorum(options, &mut visit),
+            Quorum::Lacking => None,
         };
         let signed = options.office()?.map(|office| office.amendments()).transpose()?.unwrap_or_default();
         let footing = with_signed(footing, &signed)?;

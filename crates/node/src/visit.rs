@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use swarmstep_protocol::{
     Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch,
-    Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, Seal,
-    SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
+    Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, RunEnd,
+    Seal, SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -363,6 +363,18 @@ impl Visit {
     /// See [`Visitor::deliver_amendments`].
     pub fn bring(&mut self, amendments: Amendments) {
         self.visitor.deliver_amendments(amendments);
+    }
+
+    /// See [`Visitor::run_end`].
+    pub fn run_end(&self) -> RunEnd {
+        self.visitor.run_end()
+    }
+
+    /// Hands over signed amendments, and waits so long at most for a peer to have them. True if one does.
+    pub fn hand_over(&mut self, amendments: Amendments, patience: Duration) -> Result<bool, FetchError> {
+        let (clock, deadline, count) = (self.clock, self.clock.now() + patience, amendments.list().len());
+        self.bring(amendments);
+        self.until(|visitor| Some(visitor.amendments_in_reach() >= count).filter(|&has| has || clock.now() > deadline))
     }
 
     /// Hands over signed amendments, and gives the first anchored seal that has them, or has others in their place. `None` if

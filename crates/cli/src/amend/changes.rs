@@ -178,6 +178,10 @@ impl Changes {
         self.cool_down.is_some()
     }
 
+    pub fn only_closes(&self) -> bool {
+        self.close && self.named().len() == 1 && self.from.is_none() && self.withdraw.is_none()
+    }
+
     fn halt(&self) -> Option<Change> {
         let halts = [(self.pause, Some(Halt::Paused)), (self.resume, None), (self.end, Some(Halt::Ended))];
         let mut halts = halts.into_iter().chain([(self.close, Some(Halt::Closed))]);

@@ -138,3 +138,15 @@ fn a_small_run_ends_its_follower_and_is_resumed_only_with_its_amended_settings()
     let same = init("same", &RECIPE.replace("lr = 1", "lr = 0.125"));
     assert!(same.succeeded && !same.said.contains("changed  "), "{}", same.said);
 }
+
+#[test]
+fn a_run_whose_voters_have_gone_at_its_end_is_closed_without_them() {
+    let (run, [mut first, ada, ben], trainer, _) = swarm("");
+    name_in_office(&run, &first);
+    run.succeed("amend --dir office --end --yes");
+    first.program.says("has ended");
+    drop((ada, ben, trainer));
+    let said = run.succeed("amend --dir office --close --yes");
+    assert!(said.contains("No quorum is there"), "{said}");
+    assert!(first.program.ends().success());
+}

@@ -58,6 +58,7 @@ impl Peer {
         let has_ended_elsewhere = anchor.head.closed >= tip.closed && cx.anchors.lacks_head(tip);
         let is_last = self.may_go_on() && (is_anchored || cx.charter.go_on_alone && !has_ended_elsewhere);
         let is_settled = is_last && anchor.backed == tip.rank() && (is_saved || !may_be_saved)
+            || is_last && is_closed && cx.anchors.age(cx.now).is_none()
             || has_waited && (is_last || is_closed);
         // An amendment that is on its way into a seal may let the run go on.
         let is_settled = is_settled && tip.course().amendments().includes(cx.anchors.amendments());
