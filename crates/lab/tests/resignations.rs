@@ -178,3 +178,26 @@ fn a_voter_that_has_long_been_dead_does_not_make_up_a_quorum_of_successors() {
         assert!(saves_after(&played, 50.0), "seed {seed}: the voters are {:?}", voters(&played, 50.0));
     }
 }
+
+/// The first peer has restarted, so each leaver in turn is the one that leads the voters.
+#[test]
+fn voters_who_quit_oldest_first_hand_over_at_any_pace() {
+    let names = Vec::from_iter((0..9).map(|turn| format!("go{turn}")));
+    let mut stuck = Vec::new();
+    for (leavers, stayers) in [(4, 0), (8, 0), (9, 2)] {
+        for (seed, gap_s) in (1..).zip([0.05, 0.2, 0.4, 0.5, 0.7, 1.0, 1.3, 1.6, 2.0, 3.0]) {
+            let mut classes = vec![("first", 1, 0), ("stay", 0, 2)];
+            classes.extend(names[..leavers].iter().map(|name| (name.as_str(), 0, 1)));
+            let event =
+                |at_s: f64, deed, class: &str| format!("{{ at_s = {at_s:?}, do = '{deed}', class = '{class}' }}");
+            let mut events = vec!["{ at_s = 150, do = 'kill', class = 'first', for_s = 2 }".to_owned()];
+            for (turn, name) in (0..).map(f64::from).zip(&names[..leavers]) {
+                events.extend([event(5.0 + 12.0 * turn, "join", name), event(200.0 + gap_s * turn, "quit", name)]);
+            }
+            events.extend((0..2).map(|turn| event(if turn < stayers { 120.0 } else { 240.0 }, "join", "stay")));
+            let played = play(seed, &classes, &events.join(", "), 360);
+            stuck.extend((!saves_after(&played, 300.0)).then(|| (leavers, gap_s, voters(&played, 400.0))));
+        }
+    }
+    assert_eq!(stuck, []);
+}

@@ -52,6 +52,8 @@ struct Following {
 struct Duties {
     of: (RoundId, Voters, Vec<Resignation>),
     leaders: Vec<Contact>,
+    /// The steward's place among those, while a handover is urgent. It is the likeliest to stay until that is made.
+    stewards_turn: Option<usize>,
     is_nominee: bool,
 }
 
@@ -143,11 +145,16 @@ impl Follower {
         // Those who heard of its resignation first have gone on, and the voters must not be split between two leaders.
         let kept = self.following.as_ref().filter(has_time).filter(|it| !cx.resignations.has(&it.leader.id.key));
         let kept = kept.and_then(|it| duties.leaders.iter().position(|leader| leader.id == it.leader.id));
-        let turn = kept.map_or_else(|| turn(cx, position.head), |place| place as u64);
+        let turn = duties.stewards_turn.or(kept).map_or_else(|| turn(cx, position.head), |place| place as u64);
         let Some(leader) = choose_leader(cx, &duties.leaders, turn, &self.following, &mut self.passed_over) else {
             return self.following = None;
         };
-        self.following.take_if(|following| following.leader.id != leader.id);
+        if let Some(former) = self.following.take_if(|following| following.leader.id != leader.id)
+            && duties.stewards_turn.is_some()
+        {
+            // It tells the others why, so that they turn to the steward too.
+            resignations::tell(cx, former.leader, false);
+        }
         let fresh = || Following {
             leader,
             spoke: cx.now,
@@ -231,9 +238,13 @@ impl Duties {
             let mut leaders = voters.leaders(plan);
             leaders.sort_by_key(|info| (is_revoked(&info.contact.id.key), cx.resignations.has(&info.contact.id.key)));
             let leaders = leaders.into_iter().map(|info| info.contact);
+            let leaders = Vec::from_iter(leaders.filter(|leader| leader.id.key != me.key || leader.id == me));
+            let is_urgent = cx.charter.speaks_3001() && cx.resignations.short_since(voters, plan).is_some();
+            let steward = cx.charter.clauses.steward.filter(|key| is_urgent && !cx.resignations.has(key));
             Self {
                 of: (plan.id, voters.clone(), resignations),
-                leaders: leaders.filter(|leader| leader.id.key != me.key || leader.id == me).collect(),
+                stewards_turn: leaders.iter().position(|leader| Some(leader.id.key) == steward),
+                leaders,
                 is_nominee: voters.nominees(plan, &cx.resignations).contains(&me.key),
             }
         })

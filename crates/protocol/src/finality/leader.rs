@@ -204,7 +204,9 @@ impl Leader {
         let (voters, resigned) = (cx.anchors.voters(), cx.resignations.list().len());
         let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !self.has_resigned(cx, &it.peer));
         let is_short = !voters.suffice(remaining.filter_map(|(_, it)| Some(it?.forgot))) && resigned > 0;
-        self.short_since = is_short.then(|| self.short_since.unwrap_or(cx.now));
+        // Leaders leave too, and the wait must not begin again with each.
+        let known_since = || cx.resignations.short_since(voters, position.plan);
+        self.short_since = is_short.then(|| self.short_since.or_else(known_since).unwrap_or(cx.now));
         if is_short && self.recruiting.is_due(cx, HEARTBEAT, resigned, false) {
             let nominees = cx.anchors.voters().nominees(position.plan, &cx.resignations);
             let unheard = nominees.iter().filter(|peer| !self.reporters.contains_key(peer));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use super::Voters;
 use crate::types::ids::{PeerId, PeerKey};
 use crate::types::keys::Signature;
 use crate::types::plan::Plan;
@@ -37,6 +38,14 @@ impl Resignations {
     /// For how long this voter has been known to have resigned.
     pub fn age(&self, now: Time, peer: &PeerKey) -> Option<Duration> {
         self.known.get(peer).map(|(_, at)| now - *at)
+    }
+
+    /// When it learned of the resignation since which the other `voters` in a roster have been no quorum, if they are none.
+    pub fn short_since(&self, voters: &Voters, plan: &Plan) -> Option<Time> {
+        let staying = voters.list().iter().filter(|voter| voter.is_in(plan) && !self.has(&voter.peer)).count();
+        let mut times = Vec::from_iter(self.known.values().map(|(_, at)| *at));
+        times.sort_unstable();
+        times.into_iter().rev().take(voters.quorum().saturating_sub(staying)).min()
     }
 
     /// Adds one whose signature has been checked.
