@@ -92,8 +92,8 @@ def reunite(swarm: Swarm, gone: Collection[int] = ()) -> None:
 @case
 def steward_cut_off(swarm: Swarm) -> None:
     """The steward is cut off with the fewest voters, and newcomers join it. The others restart, and have the timer."""
-    voters, newcomers = small(swarm, 4 + swarm.seed % 4, 2)
-    few = voters[: 2 if len(voters) < 6 else 3] + newcomers
+    voters, newcomers = small(swarm, 5 + swarm.seed % 2 * 2, 2)
+    few = voters[: 3 if len(voters) < 6 else 4] + newcomers
     most = swarm.others(few)
     swarm.cut(few)
     with timer(swarm):

@@ -12,6 +12,8 @@ mod format;
 mod mark;
 #[path = "../../crates/node/src/disk/page.rs"]
 mod page;
+#[path = "../../crates/node/src/disk/permit.rs"]
+mod permit;
 #[path = "../../crates/node/src/disk/place.rs"]
 mod place;
 #[path = "../../crates/node/src/disk/seal_log.rs"]

@@ -1,6 +1,6 @@
 # LOST 7: old disks vote before they have caught up
 
-**A limit.** A copied or restored folder has no vote, and a quorum waits a minute for absent voters, but a snapshot of a whole disk cannot be noticed.
+**Fixed.** A copied or restored folder has no vote, and one snapshot of a whole disk saves no second history, with any number of voters. More snapshots than a quorum bears still can.
 
 ## How it showed
 
@@ -52,7 +52,30 @@ rsync, btrfs, XFS, FAT, macOS and Windows were not tried, and the code for Windo
 - The mark on a replaced file was attacked by reading only. It is set after the new file has its name, and not on Windows, which leaves the cases listed below.
   If a copy by hard links is started or claimed, it marks the file that it shares with the original, which then has no vote until it is seated again or claimed.
 
+## One snapshot
+
+An independent check of clients' records started the original of a first peer that had been moved from a read-only mount. With two newcomers it saved a history that lacked epoch 20. This page had called that a limit,
+since a sole voter must restart. It must, but it need not seat others. The steward's warrants had the same flaw among two, four, five, six and seven voters.
+
+- Among three or more, the steward signs only with a signer to spare.
+- A voter that could have gone on alone is [in doubt](../../docs/history.md#doubt) after a start, and keeps the voters too few to save. Whether it could follows from its handovers, so the vote file is unchanged.
+- `init` and `claim` leave a file that lifts the doubt for one start. So a new run takes no further step. The file is void if the mark outside the folder shows that the peer has got further.
+
+The tests are in `crates/protocol/tests/hostile/snapshots.rs`, and `a_quorum_with_one_old_disk_knows_what_the_steward_has_decided…` is the model. The checker has a new excuse, `awaits_claim`.
+
+The cost is high. These are the five friends of `crates/lab/tests/nights.rs`, with the share of their hours in which they could train:
+
+| | before | now |
+| --- | --- | --- |
+| they quit in good order | 98.5% | 98.5% |
+| they switch off without a word | 98% | 75.3% |
+| the first peer reboots each night, and nobody claims it | 75.3% | 75.4%, and nothing is saved |
+
 ## What is left
+
+- **A voter in doubt still answers,** so that training need not wait. On a snapshot it and one other can call epochs backed that lack what was saved. None of those is saved, and the two logs conflict until `recover --force`.
+- **A snapshot with an unused permit:** one that was taken between `init` or `claim` and the next start, or before a forced order or warrant that a stale peer then brings again. So does a snapshot with its memory.
+- A run at protocol 3000 has no doubt until it is upgraded.
 
 **A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot
 among four voters loses nothing, and after two both sides warn and keep their checkpoints.

@@ -4,13 +4,14 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use swarmstep_node::disk::{IDENTITY_FILE, claim};
+use swarmstep_node::disk::{IDENTITY_FILE, claim, vouch};
 use swarmstep_node::office::{KEY_FILE, Office};
 
 use crate::Failure;
 
 const CAUTION: &str = "A folder that was copied or restored has lost its vote, since it may not know how it has voted. \
-    Claim it only if no other copy has run since this one was made, and none ever will. To claim a backup, or a copy that \
+    And one of only one or two voters may need a claim after a restart, before it seats enough others to save. \
+    Claim a folder only if no other copy has run since this one was made, and none ever will. To claim a backup, a snapshot or a copy that \
     was left behind, can split the run in two and lose what it has saved. Likewise, claim the organiser's folder only if \
     no other copy has invited, revoked or ordered anything since this one was made, and none ever will.";
 
@@ -33,9 +34,14 @@ impl Command {
                 return Ok(ExitCode::SUCCESS);
             }
         }
-        match claim(&self.dir)? {
-            true => println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder."),
-            false => println!("{dir} has no vote to claim: it has lost none by being copied. Nothing was changed."),
+        match (claim(&self.dir)?, vouch(&self.dir)?) {
+            (true, _) => {
+                println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder.")
+            }
+            (_, true) => println!(
+                "{dir} is taken to be its peer's newest folder. Start that peer: it may then seat more voters."
+            ),
+            _ => println!("{dir} has no vote to claim: it has lost none by being copied. Nothing was changed."),
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -91,12 +91,12 @@ fn a_peer_that_starts_beside_a_minority_says_that_it_waits_for_a_quorum_and_answ
 }
 
 #[test]
-fn if_that_minority_has_the_steward_it_answers_and_saves_before_the_others_are_back() {
+fn if_four_of_the_seven_are_there_with_the_steward_it_answers_and_saves_before_the_others_are_back() {
     let events = "{ at_s = 60, do = 'kill', class = 'most', share = 1.0, for_s = 100 },
                   { at_s = 70, do = 'kill', class = 'back', for_s = 5 }";
     // The first peer to start is the steward.
     let has_steward = |played: &Played| History::of(&played.lines).steward().is_some_and(|it| it.starts_with("few"));
-    let plays = plays(RUN, &[class("few", 2, 0), class("back", 1, 0), class("most", 4, 0)], events, 240);
+    let plays = plays(RUN, &[class("few", 3, 0), class("back", 1, 0), class("most", 3, 0)], events, 240);
     let plays = Vec::from_iter(plays.filter(has_steward).take(3));
     assert_eq!(plays.len(), 3);
     for played in plays {

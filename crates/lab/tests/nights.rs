@@ -103,9 +103,10 @@ fn stays_s(played: &Played, peer: &str) -> Vec<(f64, f64)> {
 fn early_risers_and_a_newcomer_train_and_save_beside_the_peer_that_stayed_on() {
     let evening = ["ada", "ben", "cleo", "dev"];
     let peers = [&[("server", true, true), ("eve", false, false)], &evening.map(|it| (it, true, false))[..]].concat();
-    for (seed, (exit, risers)) in
-        (1..).zip([("quit", &["ada", "ben", "eve"][..]), ("quit", &["eve", "ada"]), ("kill", &["ada", "ben", "eve"])])
-    {
+    // Those who were killed have handed nothing over, so the steward then needs two of the last three.
+    let mornings =
+        [("quit", &["ada", "ben", "eve"][..]), ("quit", &["eve", "ada"]), ("kill", &["ada", "ben", "cleo", "eve"])];
+    for (seed, (exit, risers)) in (1..).zip(mornings) {
         let bedtimes = (0..).zip(evening).map(|(turn, peer)| event(30 + 40 * turn, exit, peer));
         let events = Vec::from_iter(bedtimes.chain(risers.iter().map(|peer| event(240, "join", peer))));
         let played = play(seed, &peers, &events, 340);
@@ -145,8 +146,8 @@ const HOURS: [(&str, &[(u32, u32)]); 5] = [
     ("eve", &[(1, 4), (12, 17)]),
 ];
 
-/// Plays two days, and gives the share of the friends' hours in which they could train.
-fn share_of_friends_hours(seed: u64, exit: &str, server_reboots: bool, has_timer: bool) -> f64 {
+/// Plays two days, and gives the share of the friends' hours in which they could train, and whether the last evening is saved.
+fn friends_days(seed: u64, exit: &str, server_reboots: bool, timer: Option<Intervention>) -> (f64, bool) {
     let peers = [&[("server", true, true)], &HOURS.map(|(name, _)| (name, false, false))[..]].concat();
     let mut events = Vec::new();
     for day in [0, 24] {
@@ -156,35 +157,41 @@ fn share_of_friends_hours(seed: u64, exit: &str, server_reboots: bool, has_timer
         let at_s = (day + 5) * HOUR_S;
         events.extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'kill', class = 'server', for_s = 5 }}")));
     }
-    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, has_timer.then_some(Intervention::Recovery));
+    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, timer);
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
     let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
     let saves = saves_since(&played, 42 * HOUR_S);
     println!("{exit}, reboots {server_reboots}: {:.1}% of the hours, saves {saves}", 100.0 * trained_s / online_s);
-    assert!(saves, "seed {seed}: nothing is saved on the last evening");
-    trained_s / online_s
+    (trained_s / online_s, saves)
 }
 
 #[test]
 fn five_friends_who_quit_at_different_hours_train_beside_a_peer_that_stays_on() {
-    assert!(share_of_friends_hours(1, "quit", false, false) >= 0.9);
+    let (share, saves) = friends_days(1, "quit", false, None);
+    assert!(share >= 0.9 && saves);
 }
 
+/// Among four voters the steward has no signer to spare, so two who are online must wait for a third, or for the organiser.
 #[test]
 fn five_friends_who_switch_off_without_a_word_train_beside_a_peer_that_stays_on() {
-    assert!(share_of_friends_hours(2, "kill", false, false) >= 0.9);
+    for (timer, least) in [(None, 0.7), (Some(Intervention::Recovery), 0.9)] {
+        let (share, saves) = friends_days(2, "kill", false, timer);
+        assert!(share >= least && saves);
+    }
 }
 
 /// A steward that has restarted may be on an old disk. So it waits for the friend who was online last, who is away for
-/// seven of these hours each day.
+/// seven of these hours each day. It then seats no third voter, since nobody claims it.
 #[test]
-fn five_friends_lose_only_the_morning_if_the_peer_that_stays_on_reboots_each_night() {
-    assert!(share_of_friends_hours(3, "quit", true, false) >= 0.7);
+fn five_friends_lose_the_morning_and_the_saving_if_the_peer_that_stays_on_reboots_each_night() {
+    let (share, saves) = friends_days(3, "quit", true, None);
+    assert!(share >= 0.7 && !saves);
 }
 
 #[test]
 fn five_friends_train_beside_a_peer_that_reboots_each_night_if_the_organiser_forces_a_recovery() {
-    assert!(share_of_friends_hours(3, "quit", true, true) >= 0.9);
+    let (share, saves) = friends_days(3, "quit", true, Some(Intervention::Recovery));
+    assert!(share >= 0.9 && saves);
 }
 
 const TWELVE: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];

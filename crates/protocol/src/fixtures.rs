@@ -82,6 +82,7 @@ pub fn context(id: PeerId) -> Context {
         unreadable: None,
         votes: None,
         handovers: Vec::new(),
+        is_claimed: true,
         history_bytes: 0,
     };
     Context::new(&start, Time::default())

@@ -26,6 +26,8 @@ pub enum Excuse {
     NoAddress,
     /// Peers train and save nothing, since too many voters were killed, are asleep or cut off, or were wiped.
     VotersAway,
+    /// Peers train and save nothing, since the only voter or the steward of two has restarted, and nobody has claimed it.
+    AwaitsClaim,
     /// A checkpoint was called saved within seconds of the loss of one of its three copies.
     CopyJustLost,
     /// A saved checkpoint is not in the final history, by the organiser's order.

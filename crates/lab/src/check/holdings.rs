@@ -24,6 +24,10 @@ pub(super) struct Holding {
     pub vote_file: Option<u64>,
     /// Whether its process has been backed by a quorum at some time.
     has_had_quorum: bool,
+    /// Whether it has restarted, and has not been backed among three voters since.
+    is_in_doubt: bool,
+    /// Whether it has been the only voter, or the steward of two, since there were last three.
+    could_go_on_alone: bool,
     /// Whether its disk is full or hangs.
     pub is_full: bool,
     writes: Writes,
@@ -110,6 +114,12 @@ impl<'a> Holdings<'a> {
                 self.newest = Some((anchor, last));
                 self.newest_at_s = line.t;
                 self.peers.values_mut().for_each(|peer| peer.has_stayed = peer.is_online());
+                for (name, peer) in &mut self.peers {
+                    let is_of_few = anchor.voters.len() < 3 && anchor.voters.iter().any(|voter| voter.0 == **name);
+                    let is_enough = anchor.voters.len() == 1 || self.history.steward() == Some(name);
+                    peer.could_go_on_alone =
+                        is_of_few && (peer.could_go_on_alone || is_enough || anchor.signers == [(*name).clone()]);
+                }
             }
             Entry::Sealed(sealed) => self.highest_epoch = self.highest_epoch.max(sealed.epoch),
             Entry::Doing { .. } | Entry::Offered(_) => return,
@@ -119,8 +129,15 @@ impl<'a> Holdings<'a> {
             self.troubles_s.push(line.t);
         }
         let Some(name) = &line.peer else { return };
-        let is_only_peer = self.peers.len() == 1;
+        let (is_only_peer, are_three) = (self.peers.len() == 1, self.newest().is_some_and(|it| it.voters.len() >= 3));
         let peer = self.peers.entry(name).or_insert_with(|| Holding { exit: Some(Exit::End), ..Holding::default() });
+        peer.is_in_doubt = match line.entry {
+            Entry::Online => peer.is_in_doubt || !matches!(peer.exit, Some(Exit::Sleep | Exit::End)),
+            Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } => {
+                peer.is_in_doubt && !(backed && are_three)
+            }
+            _ => peer.is_in_doubt,
+        };
         peer.has_had_quorum = match line.entry {
             Entry::Online => peer.has_had_quorum && peer.exit == Some(Exit::Sleep),
             Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } => {
@@ -265,6 +282,11 @@ impl<'a> Holdings<'a> {
             && !self.unreplaced_voters(peers).is_empty()
             && self.peers.values().all(is_sound)
             && self.troubles_s.iter().all(|at_s| (at_s - self.newest_at_s).abs() > UNTROUBLED_S)
+    }
+
+    /// Whether a voter keeps the voters too few to save, since it may have gone on alone before it restarted.
+    pub fn await_claim(&self) -> bool {
+        self.peers.values().any(|peer| peer.could_go_on_alone && peer.is_in_doubt)
     }
 
     /// Whether only a full disk may be keeping this peer from voting.

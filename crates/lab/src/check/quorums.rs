@@ -17,11 +17,18 @@ fn with_steward(voters: usize) -> usize {
     (voters + 1 - quorum(voters)).max(if voters > 2 { 2 } else { 1 })
 }
 
+/// The fewest with whom the steward may sign. Among three or more, one of them is to spare.
+fn with_one_to_spare(voters: usize) -> usize {
+    voters + 1 - quorum(voters) + usize::from(voters > 2)
+}
+
 /// What lets fewer than a quorum of some anchor's voters make the next one.
 pub(super) struct Quorums<'a> {
     voters: &'a [(Name, u64)],
     /// If it is one of these voters, and they are few enough.
     steward: Option<&'a Name>,
+    /// How many it takes with the steward.
+    stewarded: fn(usize) -> usize,
     warrants: Vec<&'a Warranted>,
 }
 
@@ -32,12 +39,12 @@ impl<'a> Quorums<'a> {
         let is_listed = |name: &&Name| voters.iter().any(|voter| voter.0 == **name && keys.is_first(voter));
         let steward = history.steward().filter(is_listed).filter(|_| voters.len() <= MAX_STEWARDED);
         let warrants = history.warrants(t).map(|(_, it)| it).filter(|it| it.era == anchor.era && it.voters == voters);
-        Self { voters, steward, warrants: warrants.collect() }
+        Self { voters, steward, stewarded: with_steward, warrants: warrants.collect() }
     }
 
-    /// The same, but the steward counts only if it `can_sign`.
+    /// The same, but the steward counts only if it `can_sign`, and would.
     pub fn with_steward_if(self, can_sign: impl Fn(&Name) -> bool) -> Self {
-        Self { steward: self.steward.filter(|steward| can_sign(steward)), ..self }
+        Self { steward: self.steward.filter(|steward| can_sign(steward)), stewarded: with_one_to_spare, ..self }
     }
 
     /// Whether the voters who are `included` are a quorum, or count as one.
@@ -45,18 +52,18 @@ impl<'a> Quorums<'a> {
         let is_met = |warrant: &&Warranted| {
             warrant.signers.iter().all(&included) && self.are_blocked_by(|name| warrant.signers.contains(name))
         };
-        self.suffice_unwarranted(&included) || self.warrants.iter().any(is_met)
+        self.suffice_unwarranted(self.stewarded, &included) || self.warrants.iter().any(is_met)
     }
 
     /// Whether they include a member of every quorum, and of every set that the steward could make one.
     pub fn are_blocked_by(&self, included: impl Fn(&Name) -> bool) -> bool {
-        !self.suffice_unwarranted(|name| !included(name))
+        !self.suffice_unwarranted(with_steward, |name| !included(name))
     }
 
-    fn suffice_unwarranted(&self, included: impl Fn(&Name) -> bool) -> bool {
+    fn suffice_unwarranted(&self, stewarded: fn(usize) -> usize, included: impl Fn(&Name) -> bool) -> bool {
         // A peer whose folder was emptied can be listed under both of its keys, and votes with one.
         let names = BTreeSet::from_iter(self.voters.iter().map(|(name, _)| name));
-        let needed = if self.steward.is_some_and(&included) { with_steward } else { quorum };
+        let needed = if self.steward.is_some_and(&included) { stewarded } else { quorum };
         names.into_iter().filter(|name| included(name)).count() >= needed(self.voters.len())
     }
 }

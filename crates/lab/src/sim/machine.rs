@@ -59,6 +59,8 @@ pub struct Machine {
     pub key: PeerKey,
     pass: Pass,
     pub disk: Disk,
+    /// Its first start is on a new folder. Nobody claims it for a later one.
+    has_run: bool,
     pub backups: Backups<Disk>,
     /// Whether an event has filled its disk.
     pub is_filled: bool,
@@ -85,6 +87,7 @@ impl Machine {
             disk: Disk::default(),
             backups: Backups::default(),
             is_filled: false,
+            has_run: false,
             meter: Meter::default(),
             process: None,
             now: Duration::ZERO,
@@ -117,6 +120,7 @@ impl Machine {
             unreadable: None,
             votes: self.disk.votes.clone(),
             handovers: self.disk.handovers.clone(),
+            is_claimed: !std::mem::replace(&mut self.has_run, true),
             history_bytes: HISTORY_STATES * invitation.charter.state_bytes(),
         };
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);

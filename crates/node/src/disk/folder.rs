@@ -16,12 +16,13 @@ use super::last_epoch;
 use super::mark::Mark;
 use super::old_folder::is_old_charter;
 use super::outer_mark::OuterMark;
+use super::permit;
 use super::place::NEWEST_FILE;
 use super::seal_log::SealLog;
 use super::states::States;
 use super::unreadable::Unreadable;
 use super::updates::Updates;
-use super::votes::Votes;
+use super::votes::{Votes, read_votes};
 use crate::keys::Identity;
 
 /// The file that holds a peer's secret key.
@@ -88,6 +89,18 @@ pub fn while_idle<T>(
     let Some(invitation) = invitation.filter(|_| folder.is_dir()) else { return Ok(None) };
     let _locked = Survey::of(folder, invitation.run())?;
     Ok(Some(work()))
+}
+
+/// Lets the folder's next start seat more voters, on its user's word that no later copy has run. False if it needs no such
+/// word, since it is not one of fewer than three voters.
+pub fn vouch(folder: &Path) -> Result<bool, FolderError> {
+    let _lock = lock(folder, folder.join(IDENTITY_FILE).exists())?;
+    let ((Some(votes), handovers), Some(identity)) = (read_votes(folder)?, read_identity(folder)?) else {
+        return Ok(false);
+    };
+    let voters = handovers.iter().max_by_key(|handover| handover.body.id).and_then(|last| last.body.voters.as_ref());
+    let is_needed = voters.map_or(votes.is_only_voters(), |it| !it.can_save() && it.get(&identity.key()).is_some());
+    if is_needed { permit::grant(folder).map(|()| true) } else { Ok(false) }
 }
 
 /// The charter of the run that `folder` belongs to, if it belongs to one.
@@ -160,6 +173,7 @@ pub(crate) struct Found {
     pub updates: Vec<UncheckedSeal>,
     pub votes: Option<VoteFile>,
     pub handovers: Vec<Anchor>,
+    pub is_claimed: bool,
 }
 
 impl Survey {
@@ -202,7 +216,10 @@ impl Survey {
         first_weights::clear_fragment(folder);
         let mark = Mark::of(folder);
         let outer_mark = OuterMark::new(&self.mark_places, charter.run().id, folder, self.identity.key());
-        let marked = mark.read()?.max(outer_mark.read());
+        let inner = mark.read()?;
+        let marked = inner.max(outer_mark.read());
+        // A permit that was never used is false by now, if this machine knows that its peer has got further.
+        let is_claimed = permit::take(folder) && inner == marked;
         // A peer that cannot write its mark tells no new epoch, and can still serve what it holds.
         mark.repair(marked).unwrap_or_else(|error| warn!("{error}"));
         outer_mark.write(marked);
@@ -211,7 +228,7 @@ impl Survey {
         let (states, stored) = States::open(folder, &mut unreadable.states)?;
         let (updates, journal) = Updates::open(folder, &mut unreadable.updates)?;
         let (votes, vote_file, handovers) = Votes::open(folder)?;
-        let found = Found { mark: marked, stored, updates: journal, votes: vote_file, handovers };
+        let found = Found { mark: marked, stored, updates: journal, votes: vote_file, handovers, is_claimed };
         let addresses = Addresses::of(folder);
         Ok(Folder {
             lock,

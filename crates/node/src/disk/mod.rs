@@ -19,6 +19,7 @@
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
 //! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next, and each anchor that changed the voters |
 //! | `votes.place` | where the newest vote file was written, which shows an older one that is moved back |
+//! | `claimed` | nothing; from `init` or `claim` until the next start, which may then seat enough voters to save |
 //! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
 mod addresses;
@@ -37,6 +38,7 @@ mod old_folder;
 mod original;
 mod outer_mark;
 mod page;
+mod permit;
 mod place;
 mod room;
 mod seal_log;
@@ -58,7 +60,7 @@ pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Lock, Survey, charter_of, keep_charter, read_invitation};
 pub use folder::{
     IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
-    while_idle,
+    vouch, while_idle,
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;

@@ -13,7 +13,7 @@ use tracing::warn;
 
 use super::error::FolderError;
 use super::place::{Place, Witness};
-use super::{file, format};
+use super::{file, format, permit};
 
 /// The file that holds the newest anchor, and this peer's votes on the next.
 pub const VOTES_FILE: &str = "votes";
@@ -36,7 +36,11 @@ enum Home {
 
 /// Gives the peer in `folder` the vote file of the charter's founder, unless it has one.
 pub fn make_founder(folder: &Path) -> Result<(), FolderError> {
-    if folder.join(VOTES_FILE).exists() { Ok(()) } else { write_here(folder, &VoteFile::founders()) }
+    if folder.join(VOTES_FILE).exists() {
+        return Ok(());
+    }
+    write_here(folder, &VoteFile::founders())?;
+    permit::grant(folder)
 }
 
 /// The same, in a new folder that is likely to be copied to another machine. Where that would leave no trace, the folder
@@ -47,7 +51,7 @@ pub fn make_portable_founder(folder: &Path) -> Result<bool, FolderError> {
         true => write_here(folder, &VoteFile::founders())?,
         false => _ = write_file(folder, &VoteFile::founders(), |_| Home::Nowhere)?,
     }
-    Ok(shows_copies)
+    permit::grant(folder).map(|()| shows_copies)
 }
 
 fn write_here(folder: &Path, votes: &VoteFile) -> Result<(), FolderError> {

@@ -165,6 +165,7 @@ impl Driver {
             unreadable: folder.unreadable.highest_epoch(),
             votes: found.votes,
             handovers: found.handovers,
+            is_claimed: found.is_claimed,
             history_bytes,
         };
         let (sender, reports) = mpsc::unbounded_channel();

@@ -281,6 +281,8 @@ pub enum Warning {
         /// The newest of them.
         epoch: u64,
     },
+    /// It has restarted as one of fewer than three voters, and seats no more until its folder is claimed.
+    AwaitsClaim,
     /// It has lately met a peer whose anchors conflict with its own.
     Conflict,
     /// It holds checkpoints that may have been saved, and that the run has gone on without.
@@ -400,6 +402,12 @@ impl fmt::Display for Warning {
                     true => "Start the absent ones, or check this machine's connection",
                     false => "Check that they still run, that one peer can be dialled, and that their disks have room",
                 }
+            ),
+            Self::AwaitsClaim => f.write_str(
+                "no checkpoint can be saved yet, as this peer has restarted with fewer than three voters and cannot tell \
+                 whether its disk is an old one. If it has not gone back to a snapshot or a backup, stop it, run \
+                 swarmstep claim --dir with its folder, and start it again. Or the organiser can run swarmstep recover \
+                 --force. Training goes on meanwhile",
             ),
             Self::Conflict => f.write_str(
                 "another peer's anchors conflict with this one's, so the run has two histories that will not merge, as \

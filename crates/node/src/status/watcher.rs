@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Activity, Assurance, Change, Charter, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
+    Activity, Assurance, Change, Charter, HOLDERS_TO_SAVE, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time,
+    Unsound, Voters,
 };
 use swarmstep_tensor::Stage;
 use tracing::warn;
@@ -392,11 +393,18 @@ impl Watcher {
             // Also for a user who shows no progress and asks for no status.
             warn!("{warning}");
         }
+        // Fewer peers could save nothing anyway.
+        let are_enough = peer.round.is_some_and(|round| round.heads as usize >= HOLDERS_TO_SAVE);
+        let claim = (peer.is_in_doubt && (are_enough || self.present.warnings.contains(&Some(Warning::AwaitsClaim))))
+            .then_some(Warning::AwaitsClaim);
+        if let Some(warning) = claim.filter(|_| !self.present.warnings.contains(&claim)) {
+            warn!("{warning}");
+        }
         if peer.is_held_back {
             self.stalls = Stalls::new(self.charter.checkpoint_every);
         }
         self.stalls.follow(peer.tip.next_charter(&self.charter).checkpoint_every, peer.tip.halt().is_some());
-        let Some(round) = peer.round else { return [trainers, rows, None, None, mark, branch, conflict, aside] };
+        let Some(round) = peer.round else { return [trainers, rows, None, claim, mark, branch, conflict, aside] };
         let look = stalls::Look {
             now,
             closed: peer.tip.closed,
@@ -411,7 +419,16 @@ impl Watcher {
             is_forecast: round.due_in.is_some(),
             longest_epoch: self.rhythm.longest(),
         };
-        [trainers, rows, self.stalls.standstill(look), self.stalls.unsaved(look), mark, branch, conflict, aside]
+        [
+            trainers,
+            rows,
+            self.stalls.standstill(look),
+            claim.or(self.stalls.unsaved(look)),
+            mark,
+            branch,
+            conflict,
+            aside,
+        ]
     }
 
     fn post(&mut self) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use super::doubt::{self, Doubt};
 use super::steward::Steward;
 use super::vote_writer::FileWriter;
 use super::{Position, resignations};
@@ -68,10 +69,11 @@ pub(super) struct Follower {
     /// Its ballot when it began on this anchor, and when that was.
     began: (Ballot, Time),
     steward: Steward,
+    pub doubt: Doubt,
 }
 
 impl Follower {
-    pub fn new(cx: &Context, file: &FileWriter) -> Self {
+    pub fn new(cx: &Context, file: &FileWriter, is_claimed: bool) -> Self {
         let began = (file.votes().ballot(), cx.now);
         Self {
             duties: None,
@@ -81,6 +83,7 @@ impl Follower {
             proposed_floor: None,
             began,
             steward: Steward::default(),
+            doubt: Doubt::new(is_claimed),
         }
     }
 
@@ -133,7 +136,9 @@ impl Follower {
 
     pub fn advance(&mut self, cx: &mut Context, position: &Position, rounds: &Rounds, file: &mut FileWriter) {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
-        self.steward.advance(cx, position);
+        self.doubt.advance(cx, position);
+        let is_in_doubt = self.doubt.holds(cx);
+        self.steward.advance(cx, position, is_in_doubt);
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
         let is_next = cx.anchors.warrants().iter().any(|warrant| warrant.next.get(&cx.me.id.key).is_some());
         if listed.is_none() && !duties.is_nominee && !is_next || cx.invitation.is_none() {
@@ -174,11 +179,12 @@ impl Follower {
             let dropped = cx.anchors.voters().list().iter().filter(|voter| next.get(&voter.peer).is_none());
             dropped.for_each(|voter| cx.witnesses.call(cx.now, voter.peer));
         }
-        self.pending.take_if(|proposal| {
-            able && file
-                .votes_mut()
-                .prevote(proposal.ballot, &proposal.body, || is_valid(cx, position, rounds, proposal))
+        let prevoted = self.pending.take_if(|proposal| {
+            let is_allowed = |next: &Voters| !is_in_doubt || doubt::allows(&cx.anchors, &cx.me.id.key, next);
+            let will_do = || proposal.body.voters.iter().all(is_allowed) && is_valid(cx, position, rounds, proposal);
+            able && file.votes_mut().prevote(proposal.ballot, &proposal.body, will_do)
         });
+        prevoted.iter().flat_map(|it| &it.body.voters).for_each(|next| self.doubt.on_prevoted(&cx.anchors, next));
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
         let synced = position.checkpoints.synced(position.replica.tip());
         // New voters can be a quorum by themselves, so each must have what the handover will make backed.
@@ -223,6 +229,9 @@ impl Follower {
                 precommit: votes.and_then(Votes::precommitted).map(precommit),
             };
             resignations::tell(cx, leader, false);
+            if is_in_doubt {
+                cx.send_anchoring(leader, AnchorMessage::InDoubt);
+            }
             cx.send_anchoring(leader, AnchorMessage::Report(Box::new(report)));
         }
     }

@@ -11,7 +11,7 @@ use swarmstep_tensor::Hash;
 
 use super::follower::{is_for_next, is_genuine};
 use super::nonces::Nonces;
-use super::{Position, resignations};
+use super::{Position, doubt, resignations};
 use crate::membership::lobby::PATROL;
 use crate::runtime::context::Context;
 use crate::runtime::recent_rounds::Rounds;
@@ -56,6 +56,8 @@ pub(super) struct Leader {
     reporters: BTreeMap<PeerKey, Reporter>,
     /// They go with the next anchor that is due, and bring on none.
     pub nonces: Nonces,
+    /// When each voter last said that it is in [`doubt`].
+    doubters: BTreeMap<PeerKey, Time>,
     /// The latest that it has made or been told of.
     lock: Option<Lock>,
     /// Its proposal, and when that last came further.
@@ -84,6 +86,17 @@ impl Leader {
     pub fn on_new_anchor(&mut self) {
         (self.lock, self.proposal, self.slow_ballot, self.last_ballot, self.decided_at) = Default::default();
         self.reporters.values_mut().for_each(|reporter| reporter.told = (None, None));
+    }
+
+    pub fn on_doubt(&mut self, cx: &Context, from: PeerKey) {
+        self.doubters.insert(from, cx.now);
+        self.doubters.retain(|peer, _| cx.anchors.voters().get(peer).is_some());
+    }
+
+    /// Whether the voters would let `next` succeed them. A proposal that they refuse would hold up every anchor.
+    fn is_allowed(&self, cx: &Context, next: &Voters) -> bool {
+        let mut doubters = self.doubters.iter().filter(|(_, at)| cx.since(**at) < SILENCE);
+        cx.anchors.voters().can_save() || doubters.all(|(voter, _)| doubt::allows(&cx.anchors, voter, next))
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: PeerId, mut report: Report) {
@@ -191,7 +204,13 @@ impl Leader {
             let ready = self.willing(cx).filter(|(_, report)| report.able || report.consent.is_some());
             ready.filter(|(voter, _)| next.get(&voter.peer) == Some(voter)).count() >= next.quorum()
         };
-        cx.anchors.warrants().iter().map(|warrant| &warrant.next).rfind(is_ready).cloned()
+        cx.anchors
+            .warrants()
+            .iter()
+            .map(|it| &it.next)
+            .filter(|next| self.is_allowed(cx, next))
+            .rfind(is_ready)
+            .cloned()
     }
 
     /// Whether a voter has resigned, and has not consented to vote after all.
@@ -276,7 +295,13 @@ impl Leader {
     /// The next voters and the consents that they take, if a handover is due. While one that brings in an invitation has
     /// to wait, the machines of the others still replace each other.
     fn handover(&self, cx: &Context, position: &Position) -> Option<(Voters, Vec<Consent>)> {
-        let with = |consents: Vec<Consent>| Some((self.next_voters(cx, position, &consenting(&consents))?, consents));
+        let with = |mut consents: Vec<Consent>| loop {
+            let next = self.next_voters(cx, position, &consenting(&consents))?;
+            if self.is_allowed(cx, &next) {
+                return Some((next, consents));
+            }
+            consents.pop()?;
+        };
         let (consents, old) = (self.consents(cx, position), cx.anchors.voters().list());
         let is_listed = |consent: &&Consent| old.iter().any(|voter| voter.invitation == consent.voter.invitation);
         let of_listed = Vec::from_iter(consents.iter().filter(is_listed).cloned());

@@ -9,8 +9,10 @@
 //! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named, and
 //! [`reads`] ask the voters what is saved.
 //! Where too few are left, the organiser or the [`steward`] signs a [`Warrant`](crate::Warrant).
+//! A voter that could have gone on alone is in [`doubt`] after a start.
 //! With no quorum in reach, peers that start go by a confirmation from fewer voters.
 
+mod doubt;
 mod follower;
 mod leader;
 #[cfg(test)]
@@ -73,7 +75,7 @@ pub(crate) struct Anchoring {
 
 impl Anchoring {
     /// Takes up what the disk has, and puts its anchors in the log.
-    pub fn new(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
+    pub fn new(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>, is_claimed: bool) -> Self {
         let file = FileWriter::open(cx, found, handovers);
         cx.resignations.keep_since(cx.anchors.handover());
         let (rounds, challenge) = (Rounds::default(), Challenge::default());
@@ -81,7 +83,7 @@ impl Anchoring {
             rounds,
             challenge,
             reads: Reads::default(),
-            follower: Follower::new(cx, &file),
+            follower: Follower::new(cx, &file, is_claimed),
             leader: Leader::default(),
             file,
         }
@@ -100,6 +102,11 @@ impl Anchoring {
     /// Whether this peer has lost its vote by being copied, and has not been seated again.
     pub fn is_unclaimed(&self) -> bool {
         self.file.is_unclaimed()
+    }
+
+    /// See [`doubt`].
+    pub fn is_in_doubt(&self, cx: &Context) -> bool {
+        self.follower.doubt.holds(cx)
     }
 
     /// This peer as a voter, if its invitation may vote and its file is on the disk.
@@ -187,6 +194,10 @@ impl Anchoring {
 
     pub fn on_nonce(&mut self, cx: &Context, from: PeerId, nonce: Nonce) {
         self.leader.nonces.enter(cx.now, from.key, nonce);
+    }
+
+    pub fn on_doubt(&mut self, cx: &Context, from: PeerId) {
+        self.leader.on_doubt(cx, from.key);
     }
 
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call) {

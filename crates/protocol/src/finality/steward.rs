@@ -2,7 +2,7 @@
 //!
 //! Each of its warrants names it as a signer, so any two of them meet. It is no server: a quorum goes on without it.
 
-use super::Position;
+use super::{Position, doubt};
 use crate::runtime::context::Context;
 use crate::types::anchor::log::{AnchorLog, Warrant};
 use crate::types::anchor::voters::{Consent, Voter, Voters};
@@ -37,7 +37,7 @@ impl Steward {
     }
 
     /// Signs a warrant if those who are there need one, and have been the same for a moment.
-    pub fn advance(&mut self, cx: &mut Context, position: &Position) {
+    pub fn advance(&mut self, cx: &mut Context, position: &Position, is_in_doubt: bool) {
         self.is_current |= position.replica.assurance.has_quorum;
         let (Some(consents), Some((willing, since))) = (self.consents.take(), &self.willing) else { return };
         // A fresh anchor shows that a quorum was there lately, unless a warrant made it.
@@ -45,7 +45,7 @@ impl Steward {
         if self.is_current
             && is_stalled
             && cx.since(*since) >= SILENCE
-            && let Some(draft) = needed_warrant(&cx.anchors, cx.me.id.key, willing)
+            && let Some(draft) = needed_warrant(&cx.anchors, cx.me.id.key, willing, is_in_doubt)
             && is_credible(cx, position.plan, willing, &consents)
         {
             let warrant = Warrant { signature: cx.signer.sign(&draft.digest()), ..draft };
@@ -75,15 +75,17 @@ fn is_credible(cx: &Context, plan: &Plan, willing: &[Voter], consents: &[Consent
 
 /// The warrant by which the `willing` become the voters, if `me` may sign it and they cannot go on without it. It names every
 /// voter among them as a signer, since each that it could do without makes up for one old disk.
-fn needed_warrant(log: &AnchorLog, me: PeerKey, willing: &[Voter]) -> Option<Warrant> {
+fn needed_warrant(log: &AnchorLog, me: PeerKey, willing: &[Voter], is_in_doubt: bool) -> Option<Warrant> {
     let is_signer = |peer: &PeerKey| log.voters().get(peer).is_some_and(|voter| willing.contains(voter));
     let signers = Vec::from_iter(log.voters().list().iter().map(|voter| voter.peer).filter(is_signer));
     let mut candidates = willing.to_vec();
     candidates.sort_by_key(|voter| (voter.peer != me, !is_signer(&voter.peer)));
-    let next = Voters::chosen(&candidates);
+    let is_allowed = |next: &Voters| !is_in_doubt || doubt::allows(log, &me, next);
+    let next = (1..=candidates.len()).rev().map(|count| Voters::chosen(&candidates[..count])).find(is_allowed)?;
     let has_quorum = |of: &Voters| of.list().iter().filter(|voter| willing.contains(voter)).count() >= of.quorum();
-    let will_do = |known: &Warrant| known.signers.iter().all(is_signer) && has_quorum(&known.next);
-    let are_enough = signers.len() >= log.voters().fewest_with_steward() && log.is_blocking(is_signer);
+    let will_do =
+        |known: &Warrant| known.signers.iter().all(is_signer) && has_quorum(&known.next) && is_allowed(&known.next);
+    let are_enough = signers.len() >= log.voters().needed_by_steward() && log.is_blocking(is_signer);
     let may_sign = log.steward() == Some(me) && is_signer(&me) && are_enough;
     // A sole voter's old disk would be a quorum, and a steward that is alone can save nothing anyway.
     let is_needed = next.list().len() > 1 && !has_quorum(log.voters()) && !log.warrants().iter().any(will_do);

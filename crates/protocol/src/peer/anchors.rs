@@ -107,6 +107,7 @@ impl Peer {
             }
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
+            AnchorMessage::InDoubt => self.anchoring.on_doubt(&self.cx, from),
             AnchorMessage::Warrant(warrant) => self.on_warrant(from, warrant),
             AnchorMessage::Amendments(amendments) => self.on_amendments(from, amendments),
             AnchorMessage::Read(number, read) => self.on_read(from, number, read),

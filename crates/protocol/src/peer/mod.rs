@@ -132,7 +132,7 @@ impl Peer {
         let mut cx = Context::new(&start, now);
         let genesis = Seal::genesis(&cx.charter);
         let mut replica = Replica::new(genesis.clone(), Mark::new(start.mark));
-        let mut anchoring = Anchoring::new(&mut cx, start.votes, start.handovers);
+        let mut anchoring = Anchoring::new(&mut cx, start.votes, start.handovers, start.is_claimed);
         replica.is_held_back = true;
         if let Some(state) = start.initial_state.filter(|state| Manifest::of(state) == genesis.state) {
             replica.resume(&mut cx, genesis, state);

@@ -46,6 +46,8 @@ pub struct Start {
     pub votes: Option<VoteFile>,
     /// The handovers on its disk, in the order in which they were written.
     pub handovers: Vec<Anchor>,
+    /// Whether its user has said, since its last start, that no later copy of its disk has run.
+    pub is_claimed: bool,
     /// How much of the disk the checkpoints before the saved one may take.
     pub history_bytes: u64,
 }

@@ -74,15 +74,17 @@ fn a_steward_that_is_alone_signs_nothing_until_newcomers_come_and_then_seats_the
 
 #[test]
 fn a_steward_that_has_had_no_quorum_since_it_started_signs_nothing() {
-    let mut swarm = settled(1, 4);
+    let mut swarm = settled(1, 5);
     strand(&mut swarm, &[STEWARD]);
     swarm.reboot(STEWARD);
-    cut_off(&mut swarm, &[2, 3]);
+    cut_off(&mut swarm, &[3, 4]);
     assert!(!get_backed(&mut swarm, &[STEWARD], RECOVERY));
-    cut_off(&mut swarm, &[3]);
-    assert!(get_backed(&mut swarm, &[STEWARD, 1, 2], RECOVERY));
-    strand(&mut swarm, &[STEWARD, 1]);
-    assert!(get_backed(&mut swarm, &[STEWARD, 1], STALE), "it has had a quorum by now");
+    swarm.tamper = Box::new(Some);
+    assert!(get_backed(&mut swarm, &[STEWARD, 1, 2, 3, 4], RECOVERY));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(|it| it.anchors().voters().list().len() == 5), |_, _| {}));
+    strand(&mut swarm, &[STEWARD, 1, 2]);
+    assert!(get_backed(&mut swarm, &[STEWARD, 1, 2], STALE), "it has had a quorum by now");
+    assert!(anchors(&swarm).any(|anchor| anchor.warrant().is_some()));
     assert_all_rejoin(&mut swarm);
 }
 

@@ -296,7 +296,11 @@ pub fn storm(charter: Charter, seed: u64) -> bool {
     for turn in 0..6 {
         let side = Vec::from_iter((0..peers).filter(|_| rng.random()));
         cut_off(&mut swarm, &side);
-        (0..peers).filter(|_| rng.random_ratio(1, 5)).for_each(|index| swarm.reboot(index));
+        for index in (0..peers).filter(|_| rng.random_ratio(1, 5)) {
+            // The warrant may have left one voter, which seats others after a start only if it is claimed.
+            swarm.disk(index).is_claimed = true;
+            swarm.reboot(index);
+        }
         if turn == draft_at && !side.is_empty() {
             drafted = Some((side[0], warrant(&swarm, &side, &side)));
         }

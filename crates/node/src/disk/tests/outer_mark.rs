@@ -7,13 +7,17 @@ use swarmstep_protocol::Epoch;
 use tempfile::tempdir;
 
 use super::{occupy, survey};
-use crate::disk::{IDENTITY_FILE, MARK_FILES};
+use crate::disk::{Folder, IDENTITY_FILE, MARK_FILES, make_founder, vouch};
+
+fn start(folder: &Path, places: &[PathBuf]) -> Folder {
+    let mut survey = survey(folder, "ours").unwrap();
+    survey.mark_places = places.into();
+    occupy(survey).unwrap()
+}
 
 /// Starts a peer's folder, marks an epoch if one is given, and says which mark it had found.
 fn live(folder: &Path, places: &[PathBuf], epoch: Option<u64>) -> u64 {
-    let mut survey = survey(folder, "ours").unwrap();
-    survey.mark_places = places.into();
-    let folder = occupy(survey).unwrap();
+    let folder = start(folder, places);
     if let Some(epoch) = epoch.map(Epoch) {
         folder.mark.write(epoch).unwrap();
         folder.outer_mark.write(epoch);
@@ -50,4 +54,23 @@ fn a_place_that_cannot_be_written_is_passed_over_and_stops_no_peer() {
     assert_eq!(live(&folder, &places, None), 7);
     fs::remove_dir_all(&folder).unwrap();
     assert_eq!(live(&folder, &places, None), 7);
+}
+
+#[test]
+fn a_claim_is_good_for_one_start_and_not_once_the_peer_has_got_further_elsewhere() {
+    let home = tempdir().unwrap();
+    let [folder, moved, place] = ["peer", "moved", "marks"].map(|name| home.path().join(name));
+    let places = [place];
+    let is_claimed = || start(&folder, &places).found.is_claimed;
+    assert!(!is_claimed() && !vouch(&folder).unwrap());
+    make_founder(&folder).unwrap();
+    assert_eq!([is_claimed(), is_claimed()], [true, false]);
+    assert!(vouch(&folder).unwrap());
+    assert_eq!([is_claimed(), is_claimed()], [true, false]);
+
+    assert!(vouch(&folder).unwrap());
+    fs::create_dir(&moved).unwrap();
+    fs::copy(folder.join(IDENTITY_FILE), moved.join(IDENTITY_FILE)).unwrap();
+    live(&moved, &places, Some(20));
+    assert!(!is_claimed());
 }

@@ -64,6 +64,7 @@ enum Rules {
     HasNobodyToSpare,
     WarrantsAnyBlockingSet,
     CountsLostFiles,
+    StewardHasNobodyToSpare,
 }
 
 struct Reading {
@@ -119,8 +120,10 @@ impl Reading {
     fn can_decide(&self, voters: &[usize], signed: impl Fn(usize) -> bool) -> bool {
         let (list, count) =
             (Voters::new(voters.iter().copied().map(voter)), voters.iter().filter(|&&it| signed(it)).count());
-        count >= list.quorum()
-            || self.has_steward && voters.contains(&0) && signed(0) && count >= list.fewest_with_steward()
+        // Confirmations must also meet the warrants of earlier releases.
+        let has_spare = self.is_read && self.rules != Rules::StewardHasNobodyToSpare;
+        let with_steward = if has_spare { list.needed_by_steward() } else { list.fewest_with_steward() };
+        count >= list.quorum() || self.has_steward && voters.contains(&0) && signed(0) && count >= with_steward
     }
 
     fn is_decided(&self, state: &State) -> bool {
@@ -303,4 +306,12 @@ fn no_read_lacks_a_saved_checkpoint_and_each_of_its_rules_is_needed() {
         refute(read(rules, 4, None, false), NEVER_STALE);
     }
     refute(read(Rules::IgnoresNextVoters, 4, Some(SUCCESSORS), false), NEVER_STALE);
+}
+
+#[test]
+fn a_quorum_with_one_old_disk_knows_what_the_steward_has_decided_only_if_that_had_a_signer_to_spare() {
+    for size in 3..=5 {
+        explore(read(Rules::Real, size, None, true));
+    }
+    refute(read(Rules::StewardHasNobodyToSpare, 4, None, true), NEVER_STALE);
 }

@@ -105,6 +105,11 @@ impl Voters {
         self.0.len() < MIN_VOTERS
     }
 
+    /// Whether they are enough to save a checkpoint.
+    pub fn can_save(&self) -> bool {
+        self.0.len() >= HOLDERS_TO_SAVE
+    }
+
     /// Over three fifths. Of three it is all, or one old disk could fork the log.
     pub fn quorum(&self) -> usize {
         if self.are_few() { self.0.len() } else { self.0.len() * 3 / 5 + 1 }

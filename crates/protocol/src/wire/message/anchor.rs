@@ -50,6 +50,8 @@ pub enum AnchorMessage {
     Amendments(Amendments),
     /// Part of a read of the floor, with the number of the question. From version 3001.
     Read(u64, Read),
+    /// It goes before each report of a voter that, since its start, lets the voters be no more than two. From version 3001.
+    InDoubt,
 }
 
 /// See [`AnchorMessage::Read`].

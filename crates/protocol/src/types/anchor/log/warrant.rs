@@ -81,6 +81,11 @@ impl Voters {
         self.blocking().max(if self.list().len() > 2 { 2 } else { 1 })
     }
 
+    /// The fewest with whom the steward signs. Among three or more that is one to spare, whose disk may go back to a snapshot.
+    pub(crate) fn needed_by_steward(&self) -> usize {
+        self.blocking() + usize::from(self.can_save())
+    }
+
     /// Those who have lost their vote files count only if everybody votes, and they are not blocking. Otherwise they could
     /// have decided by themselves, under a warrant that they have forgotten too.
     pub(crate) fn have_quorum(&self, steward: Option<PeerKey>, forgot: impl Fn(&Voter) -> Option<bool>) -> bool {
@@ -119,6 +124,13 @@ impl AnchorLog {
     /// The peer that may sign warrants for the present voters, beside the organiser.
     pub fn steward(&self) -> Option<PeerKey> {
         self.voters().stewarded_by(self.steward)
+    }
+
+    /// Whether a voter could have handed over with no other's vote, since there were last enough voters to save.
+    pub(crate) fn could_have_gone_on_alone(&self, peer: PeerKey) -> bool {
+        let lists = self.handovers.iter().rev().flat_map(|handover| &handover.body.voters);
+        let mut few = lists.take_while(|voters| !voters.can_save() && voters.get(&peer).is_some());
+        few.any(|voters| voters.list().len() == 1 || self.steward == Some(peer))
     }
 
     /// Whether the `included` voters have a member of every set that could make an anchor, as far as this log knows.

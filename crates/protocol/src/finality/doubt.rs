@@ -1,0 +1,45 @@
+//! A voter that could have gone on by itself cannot know, after a start, that it has not.
+//!
+//! A sole voter needs nobody's vote to seat others, and nor does the steward of two. Those others may then have saved, and no
+//! present voter need have heard of it. If its disk goes back to a snapshot, nothing shows that. So after a start such a
+//! voter is *in doubt*: it goes on voting, but keeps the voters too few to save anything, until a person vouches for it.
+
+use super::Position;
+use crate::runtime::context::Context;
+use crate::types::anchor::{AnchorLog, Voters, Warrant};
+use crate::types::ids::PeerKey;
+
+/// What one life of a peer knows of its own disk.
+pub(super) struct Doubt {
+    is_lifted: bool,
+}
+
+impl Doubt {
+    pub fn new(is_claimed: bool) -> Self {
+        Self { is_lifted: is_claimed }
+    }
+
+    pub fn holds(&self, cx: &Context) -> bool {
+        !self.is_lifted && cx.charter.speaks_3001() && cx.anchors.could_have_gone_on_alone(cx.me.id.key)
+    }
+
+    /// Any quorum of three or more would know of a later handover. An order is the organiser's word on where the run is.
+    pub fn advance(&mut self, cx: &Context, position: &Position) {
+        let has_met_others = position.replica.assurance.has_quorum && cx.anchors.voters().can_save();
+        self.is_lifted |= has_met_others || cx.anchors.newest().is_order();
+    }
+
+    /// So is the organiser's warrant.
+    pub fn on_prevoted(&mut self, log: &AnchorLog, next: &Voters) {
+        self.is_lifted |= is_organisers(log, next);
+    }
+}
+
+/// Whether a `voter` that is in doubt prevotes a handover to `next`. It must stay, or the next voters would not be in doubt.
+pub(super) fn allows(log: &AnchorLog, voter: &PeerKey, next: &Voters) -> bool {
+    !next.can_save() && next.get(voter).is_some() || is_organisers(log, next)
+}
+
+fn is_organisers(log: &AnchorLog, next: &Voters) -> bool {
+    log.warrants().iter().any(|warrant| warrant.id != Warrant::BY_STEWARD && warrant.next == *next)
+}

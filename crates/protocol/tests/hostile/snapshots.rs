@@ -1,0 +1,94 @@
+//! One voter's whole disk goes back to a snapshot, beside voters who have missed all that was saved since.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Note, VERSION};
+
+use crate::RECOVERY;
+use crate::histories::descends;
+use crate::known_issues::wait;
+use crate::swarm::{Steady, Swarm, charter, id};
+use crate::warrants::{get_backed, give, save, warrant};
+
+const FIRST: usize = 0;
+const PEERS: usize = 10;
+
+fn only(swarm: &mut Swarm, online: &[usize]) {
+    let online = online.to_vec();
+    swarm.tamper = Box::new(move |it| (online.contains(&it.from) && online.contains(&it.to)).then_some(it));
+}
+
+/// The first so many peers are the voters, and the others have yet to come.
+fn with_voters(voters: usize, has_steward: bool) -> Swarm {
+    let mut charter = Charter { checkpoint_every: 1, ..charter() };
+    (charter.clauses.version, charter.clauses.steward) = (VERSION, has_steward.then(|| id(FIRST).key));
+    let (mut swarm, online) = (Swarm::of(0, charter, PEERS, |_| Box::new(Steady)), Vec::from_iter(0..voters));
+    only(&mut swarm, &online);
+    wait(&mut swarm, Duration::from_secs(60));
+    assert_eq!(swarm.peer(FIRST).anchors().voters().list().len(), voters);
+    swarm
+}
+
+/// Whether each checkpoint that was called saved descends from the one before.
+fn has_one_saved_history(swarm: &Swarm) -> bool {
+    let saved = Vec::from_iter(swarm.notes.iter().filter_map(|(_, note)| match note {
+        Note::Anchored { anchor, .. } if anchor.saves() => Some(&swarm.history[&anchor.body.floor.rank.seal]),
+        _ => None,
+    }));
+    saved.windows(2).all(|pair| descends(swarm, pair[1], pair[0]))
+}
+
+#[test]
+fn one_snapshot_saves_no_second_history_with_any_number_of_voters() {
+    let mut saved_apart = 0;
+    for (voters, staying, has_steward) in [
+        (1, 1, false),
+        (1, 1, true),
+        (2, 1, true),
+        (3, 2, true),
+        (4, 2, true),
+        (5, 2, true),
+        (5, 3, true),
+        (6, 3, true),
+    ] {
+        let mut swarm = with_voters(voters, has_steward);
+        let disk = swarm.disk(FIRST);
+        let snapshot =
+            (disk.mark, disk.states.clone(), disk.updates.clone(), disk.votes.clone(), disk.handovers.clone());
+        only(&mut swarm, &Vec::from_iter((0..staying).chain([6, 7])));
+        wait(&mut swarm, RECOVERY);
+        saved_apart += usize::from(swarm.peer(6).anchors().voters().get(&id(6).key).is_some());
+
+        let disk = swarm.disk(FIRST);
+        (disk.mark, disk.states, disk.updates, disk.votes, disk.handovers) = snapshot;
+        let back = Vec::from_iter((staying..voters).chain([FIRST, 8, 9]));
+        only(&mut swarm, &back);
+        // A second start must not make it forget its doubt.
+        for _ in 0..2 {
+            back.iter().for_each(|&index| swarm.reboot(index));
+            wait(&mut swarm, RECOVERY);
+        }
+        assert!(has_one_saved_history(&swarm), "{staying} of {voters} had gone on, with a steward: {has_steward}");
+    }
+    assert!(saved_apart >= 5, "only {saved_apart} went on without the others");
+}
+
+#[test]
+fn a_restarted_voter_among_few_trains_at_once_and_saves_once_it_is_claimed_or_the_organiser_recovers() {
+    for (voters, by_claim) in [(1, true), (2, true), (1, false), (2, false)] {
+        let (mut swarm, online) = (with_voters(voters, true), [FIRST, 1, 2]);
+        swarm.reboot(FIRST);
+        only(&mut swarm, &online);
+        assert!(get_backed(&mut swarm, &online, RECOVERY));
+        wait(&mut swarm, RECOVERY);
+        assert!(swarm.peer(FIRST).snapshot().is_in_doubt && swarm.peer(FIRST).anchors().saved().is_none());
+        if by_claim {
+            swarm.disk(FIRST).is_claimed = true;
+            swarm.reboot(FIRST);
+        } else {
+            let warrant = warrant(&swarm, &[FIRST], &[FIRST]);
+            give(&mut swarm, FIRST, &warrant);
+        }
+        assert!(save(&mut swarm, &online), "{voters} voters, by a claim: {by_claim}");
+    }
+}
