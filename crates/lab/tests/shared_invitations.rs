@@ -167,3 +167,21 @@ fn saving_outlasts_random_joins_quits_and_restarts_and_switching_off_changes_no_
 fn saving_outlasts_many_more_random_joins_quits_and_restarts() {
     come_and_go(12..300);
 }
+
+#[test]
+fn once_four_invitations_have_voted_the_evening_gives_none_of_them_a_quorum() {
+    for seed in 1..=3 {
+        let played = assert_saves(seed, &[0, 1, 1, 1, 4, 5], 6, &[("quit", vec![4]), ("quit", vec![5])]);
+        let voters = voters(&played, 5);
+        assert!(voters.len() == 3 && voters.iter().any(|name| name.starts_with("m0")), "seed {seed}: {voters:?}");
+    }
+}
+
+#[test]
+fn the_steward_gets_its_place_back_from_another_machine_of_its_invitation() {
+    for seed in 1..=3 {
+        let played = play(seed, &[0, 0, 2, 3, 4], 5, &[("kill", vec![0]), ("restart", vec![4]), ("join", vec![0])]);
+        let has_steward = |turn| voters(&played, turn).iter().any(|name| name.starts_with("m0"));
+        assert_eq!([has_steward(3), has_steward(6)], [false, true], "seed {seed}");
+    }
+}

@@ -40,6 +40,7 @@ pub(super) fn allows(log: &AnchorLog, voter: &PeerKey, next: &Voters) -> bool {
     !next.can_save() && next.get(voter).is_some() || is_organisers(log, next)
 }
 
-fn is_organisers(log: &AnchorLog, next: &Voters) -> bool {
+/// Whether a warrant of the organiser's names `next`.
+pub(super) fn is_organisers(log: &AnchorLog, next: &Voters) -> bool {
     log.warrants().iter().any(|warrant| warrant.id != Warrant::BY_STEWARD && warrant.next == *next)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::doubt::{self, Doubt};
-use super::steward::Steward;
+use super::steward::{self, Steward};
 use super::vote_writer::FileWriter;
 use super::{Position, resignations};
 use crate::runtime::context::Context;
@@ -191,6 +191,7 @@ impl Follower {
         let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
         // One that stays only to vote, or to serve its last update, must not be seated.
         let offered = file.voter(cx).filter(|_| may_join && !position.is_leaving && !file.is_out_of_order(cx));
+        let offered = offered.filter(|_| !steward::is_owed_this_place(cx, position.plan));
         let counts = |warrant: &&Warrant| self.steward.counts_under(cx, warrant);
         let mut warrants = Vec::from_iter(cx.anchors.written_warrants().filter(counts).map(Warrant::digest));
         warrants.drain(..warrants.len().saturating_sub(Report::MAX_WARRANTS));
@@ -333,6 +334,7 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         let steward = cx.charter.clauses.steward.filter(|_| old.list().iter().any(resigned));
         let at_bedtime = steward.and_then(|it| unrevoked.left_with(&it, |it| stays(it) && !resigned(it), &consenting));
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
+            && (log.shares_places_fairly(next) || !cx.charter.speaks_3001())
             && [unrevoked.succeed_without(resigned, stays, &consenting), at_bedtime].contains(&Some(next.clone()))
     };
     let is_warranted = |next: &Voters| log.warrants().iter().any(|warrant| warrant.next == *next);

@@ -96,7 +96,9 @@ impl Leader {
     /// Whether the voters would let `next` succeed them. A proposal that they refuse would hold up every anchor.
     fn is_allowed(&self, cx: &Context, next: &Voters) -> bool {
         let mut doubters = self.doubters.iter().filter(|(_, at)| cx.since(**at) < SILENCE);
-        cx.anchors.voters().can_save() || doubters.all(|(voter, _)| doubt::allows(&cx.anchors, voter, next))
+        let is_doubted =
+            !cx.anchors.voters().can_save() && doubters.any(|(it, _)| !doubt::allows(&cx.anchors, it, next));
+        cx.anchors.shares_places_fairly(next) && !is_doubted || doubt::is_organisers(&cx.anchors, next)
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: PeerId, mut report: Report) {
@@ -321,7 +323,10 @@ impl Leader {
         let next = without_those_older(Duration::ZERO);
         // Only a handover voids a resignation, so that is worth one even if it changes nobody.
         let withdraws = consenting.iter().any(|voter| cx.resignations.has(&voter.peer));
-        let is_worth_it = || withdraws || old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS));
+        let seats_steward =
+            cx.charter.clauses.steward.is_some_and(|it| old.get(&it).is_none() && next.get(&it).is_some());
+        let is_worth_it =
+            || withdraws || seats_steward || old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS));
         let is_due = match self.short_since {
             Some(since) => cx.since(since) > SWITCH_OFF && next != *old && self.can_go_on(cx, &next),
             None => is_worth_it() && self.could_anchor(cx, &next),

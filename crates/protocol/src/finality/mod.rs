@@ -178,7 +178,7 @@ impl Anchoring {
     pub fn advance(&mut self, cx: &mut Context, position: Option<&Position>) -> Option<Anchor> {
         let made = position.and_then(|position| {
             cx.resignations.keep_current(cx.me.id, position.plan);
-            if position.is_leaving || self.file.is_out_of_order(cx) {
+            if position.is_leaving || self.file.is_out_of_order(cx) || steward::is_owed_this_place(cx, position.plan) {
                 resignations::resign(cx);
             }
             self.follower.advance(cx, position, &self.rounds, &mut self.file);

@@ -56,6 +56,14 @@ impl Steward {
     }
 }
 
+/// Whether this peer leaves its invitation's one place to the steward, which has the same invitation and is there to take it.
+pub(super) fn is_owed_this_place(cx: &Context, plan: &Plan) -> bool {
+    let (voters, me) = (cx.anchors.voters(), cx.me.id.key);
+    let unseated = cx.charter.clauses.steward.filter(|steward| *steward != me && voters.get(steward).is_none());
+    let steward = unseated.and_then(|steward| plan.info_of(&steward));
+    steward.is_some_and(|it| it.invitation == cx.invitation && !it.disk_failed) && voters.have_one_place_each()
+}
+
 /// Any member may lead. So, as in any handover, it may leave out no voter that is in the roster and could vote, and may bring
 /// in only nominees who have consented.
 fn is_credible(cx: &Context, plan: &Plan, willing: &[Voter], consents: &[Consent]) -> bool {
@@ -80,7 +88,7 @@ fn needed_warrant(log: &AnchorLog, me: PeerKey, willing: &[Voter], is_in_doubt: 
     let signers = Vec::from_iter(log.voters().list().iter().map(|voter| voter.peer).filter(is_signer));
     let mut candidates = willing.to_vec();
     candidates.sort_by_key(|voter| (voter.peer != me, !is_signer(&voter.peer)));
-    let is_allowed = |next: &Voters| !is_in_doubt || doubt::allows(log, &me, next);
+    let is_allowed = |next: &Voters| log.shares_places_fairly(next) && (!is_in_doubt || doubt::allows(log, &me, next));
     let next = (1..=candidates.len()).rev().map(|count| Voters::chosen(&candidates[..count])).find(is_allowed)?;
     let has_quorum = |of: &Voters| of.list().iter().filter(|voter| willing.contains(voter)).count() >= of.quorum();
     let will_do =

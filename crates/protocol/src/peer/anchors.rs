@@ -62,8 +62,9 @@ impl Peer {
             && !log.suffice(|voter| has_forgotten(&round.plan, voter))
             && log.is_blocking(|peer| round.plan.info_of(peer).is_some())
             && round.plan.elders().any(|info| info.started.is_some());
+        let is_current = self.has_had_quorum && !self.anchoring.is_in_doubt(&self.cx);
         if is_wanted
-            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, self.has_had_quorum)
+            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, is_current)
             && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)
         {
             self.on_confirmation(self.cx.me.id, &confirmation);

@@ -1,9 +1,10 @@
 //! Too few voters are left, and the steward is among them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use swarmstep_protocol::{Charter, FileId, InvitationId, Refusal, Voter, WarrantError};
+use swarmstep_protocol::{Charter, FakePasses, FileId, InvitationId, Passes, PeerKey, Refusal, Voter, WarrantError};
 
 use crate::RECOVERY;
 use crate::known_issues::wait;
@@ -228,4 +229,33 @@ fn storms_with_a_steward_and_the_organisers_warrant_keep_one_history() {
     let warranted = storm_seeds().filter(|&seed| storm(stewarded(), seed)).count();
     println!("{warranted} needed a warrant");
     assert!(warranted > 0);
+}
+
+struct LastHasNoVote;
+
+impl Passes for LastHasNoVote {
+    fn own(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn invitation(&self, peer: &PeerKey, _: &[u8]) -> Option<InvitationId> {
+        self.admitted_with(peer)
+    }
+
+    fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
+        FakePasses.admitted_with(peer).filter(|_| *peer != id(2).key)
+    }
+}
+
+#[test]
+fn a_newcomer_with_no_vote_trains_beside_a_steward_that_is_alone() {
+    let mut swarm =
+        Swarm::of(0, stewarded(), 3, |_| Box::new(crate::swarm::Steady)).with_passes(Arc::new(LastHasNoVote));
+    cut_off(&mut swarm, &[2]);
+    wait(&mut swarm, STALE);
+    strand(&mut swarm, &[STEWARD]);
+    wait(&mut swarm, STALE);
+    assert_eq!(swarm.peer(STEWARD).anchors().voters().list().len(), 2);
+    cut_off(&mut swarm, &[1]);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.offers.iter().any(|offer| offer.contributor == id(2).key), |_, _| {}));
 }

@@ -47,7 +47,7 @@ pub(crate) fn could_confirm(log: &AnchorLog, voters: impl Iterator<Item = PeerKe
 }
 
 /// Whether `voters` block without any one of them. Each comes with whether it [is current](Knowledge::is_current), and
-/// a majority of the `list` need not spare those that are.
+/// a majority of the `list` need not spare those that are. Nor need the steward of two, without which the other can do nothing.
 fn are_enough(
     list: &Voters,
     voters: impl Iterator<Item = (PeerKey, bool)>,
@@ -55,7 +55,8 @@ fn are_enough(
 ) -> bool {
     let voters = BTreeMap::from_iter(voters);
     let is_majority = 2 * voters.keys().filter(|peer| list.get(peer).is_some()).count() > list.list().len();
-    let mut spared = voters.iter().filter(|(_, is_current)| !(is_majority && **is_current));
+    let is_steward_of_two = list.list().len() == 2 && !block(&|peer| !voters.contains_key(peer));
+    let mut spared = voters.iter().filter(|(_, is_current)| !((is_majority || is_steward_of_two) && **is_current));
     block(&|peer| voters.contains_key(peer))
         && spared.all(|(one, _)| block(&|peer| peer != one && voters.contains_key(peer)))
 }

@@ -105,6 +105,11 @@ impl Voters {
         self.0.len() < MIN_VOTERS
     }
 
+    /// Whether they are of four invitations or more, each of which then has one place.
+    pub(crate) fn have_one_place_each(&self) -> bool {
+        BTreeSet::from_iter(self.0.iter().map(|voter| voter.invitation)).len() >= MIN_VOTERS
+    }
+
     /// Whether they are enough to save a checkpoint.
     pub fn can_save(&self) -> bool {
         self.0.len() >= HOLDERS_TO_SAVE

@@ -14,7 +14,7 @@ pub(crate) use self::orders::{MAX_ORDERS_SHOWN, MAX_SUPERSEDED};
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
 pub use self::warrant::{Warrant, WarrantError};
 use super::body::{Anchor, AnchorBody, AnchorId, Proof, Tier};
-use super::voters::Voters;
+use super::voters::{Voter, Voters};
 use super::votes::{Certificate, Phase};
 use crate::types::branch::{Checkpoint, Rank};
 use crate::types::charter::{Amendments, Charter};
@@ -345,6 +345,17 @@ impl AnchorLog {
         let floor = self.newest().floor.rank;
         let ended = self.handovers.windows(2).rev().take_while(move |pair| pair[1].body.head.closed > floor.closed);
         ended.flat_map(|pair| &pair[0].body.voters).flat_map(Voters::list).map(|voter| &voter.peer)
+    }
+
+    /// Whether a handover to `next` gives no invitation too many places. Once four have voted together, a further machine of
+    /// one is seated only to make up the three voters that saving takes, beside another invitation's.
+    pub(crate) fn shares_places_fairly(&self, next: &Voters) -> bool {
+        let is_fair = |new: &Voter| {
+            let places = next.list().iter().filter(|voter| voter.invitation == new.invitation).count();
+            places == 1 || next.are_few() && places < next.quorum()
+        };
+        next.list().iter().filter(|voter| self.voters().get(&voter.peer).is_none()).all(is_fair)
+            || !self.handovers.iter().rev().flat_map(|handover| &handover.body.voters).any(Voters::have_one_place_each)
     }
 
     /// Whether `body` is fit to be the next anchor, whatever it names.
