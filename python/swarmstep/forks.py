@@ -29,8 +29,9 @@ class _Claims(threading.local):
             if sockets := node.sockets():
                 self.ports.update(sockets[0])
                 self.dialled.update(sockets[1])
-                with suppress(OSError):
-                    self.locks.append((node.folder / "lock").stat())
+                for locked in (node.folder, node.folder / "lock"):
+                    with suppress(OSError):
+                        self.locks.append(locked.stat())
 
     def include(self, descriptor: int) -> bool:
         facts = os.fstat(descriptor)

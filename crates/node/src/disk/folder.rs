@@ -1,6 +1,5 @@
 //! Taking possession of a folder: first a survey that changes nothing, and only then the writes.
 
-use std::fs::{File, OpenOptions, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +12,7 @@ use super::error::FolderError;
 use super::file::{self, CHARTER_FILE};
 use super::first_weights;
 use super::last_epoch;
+use super::lock::{Lock, lock};
 use super::mark::Mark;
 use super::old_folder::is_old_charter;
 use super::outer_mark::OuterMark;
@@ -30,7 +30,6 @@ pub const IDENTITY_FILE: &str = "identity.key";
 /// The file that holds its invitation.
 pub const INVITATION_FILE: &str = "invitation";
 const KEY_BYTES: u64 = 64;
-const LOCK_FILE: &str = "lock";
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
 const CHECKSUMMED_FILES: [&str; 9] =
     ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic", "traffic.1"];
@@ -155,16 +154,6 @@ pub(crate) struct Folder {
     pub found: Found,
 }
 
-/// Keeps other peers out of a folder.
-pub(crate) struct Lock(pub(super) File);
-
-impl Drop for Lock {
-    /// Closing the file is not enough: a child process has a copy of it from its fork until its exec.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
-}
-
 /// What a folder held when it was opened.
 #[derive(Default)]
 pub(crate) struct Found {
@@ -265,18 +254,6 @@ fn refuse_users_files(folder: &Path) -> Result<(), FolderError> {
     let is_keys = std::fs::metadata(fragment(IDENTITY_FILE)).is_ok_and(|it| [0, KEY_BYTES].contains(&it.len()));
     let mut names = [CHARTER_FILE, INVITATION_FILE].into_iter().chain((!is_keys).then_some(IDENTITY_FILE));
     names.try_for_each(|name| file::refuse_if_there(&fragment(name)))
-}
-
-/// The operating system lets go of this lock when the process dies, however it dies.
-fn lock(folder: &Path, create: bool) -> Result<Lock, FolderError> {
-    let path = folder.join(LOCK_FILE);
-    let file = OpenOptions::new().write(true).create(create).truncate(false).open(&path);
-    let file = file.map_err(FolderError::at(&path))?;
-    match file.try_lock() {
-        Ok(()) => Ok(Lock(file)),
-        Err(TryLockError::WouldBlock) => Err(FolderError::InUse(folder.into())),
-        Err(TryLockError::Error(cause)) => Err(FolderError::Io { path, cause }),
-    }
 }
 
 /// The charter if the folder is this run's, and `None` if it is no run's yet.

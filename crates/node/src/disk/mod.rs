@@ -33,6 +33,7 @@ pub(crate) mod format;
 mod home;
 mod jotting;
 pub(crate) mod last_epoch;
+mod lock;
 mod mark;
 mod old_folder;
 mod original;
@@ -57,13 +58,14 @@ pub use error::FolderError;
 pub use file::{UNFINISHED, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
-pub(crate) use folder::{Folder, Lock, Survey, charter_of, keep_charter, read_invitation};
+pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation};
 pub use folder::{
     IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
     vouch, while_idle,
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
+pub(crate) use lock::Lock;
 pub use mark::MARK_FILES;
 pub use old_folder::{OldFolderError, OldState, read_old_folder};
 pub(crate) use original::{Certainty, ORIGINAL_FILE};

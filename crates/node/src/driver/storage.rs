@@ -41,7 +41,7 @@ pub(super) struct Storage {
     pub votes: Worker<(JobId, Box<VoteFile>, Vec<Anchor>)>,
     pub updates: Worker<UpdateTask>,
     pub files: Worker<Task>,
-    _lock: Lock,
+    _lock: Arc<Lock>,
 }
 
 impl Storage {
@@ -61,12 +61,16 @@ impl Storage {
         } = folder;
         let room = Arc::new(Room::new(&path, charter.state_bytes()));
         let (room_for_mark, room_for_updates) = (room.clone(), room.clone());
+        let lock = Arc::new(lock);
+        let (lock_for_mark, lock_for_votes) = (lock.clone(), lock.clone());
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
-            let marked = room_for_mark.check().and_then(|()| mark.write(epoch)).map(|()| outer_mark.write(epoch));
+            let may_write = lock_for_mark.renew().and_then(|()| room_for_mark.check());
+            let marked = may_write.and_then(|()| mark.write(epoch)).map(|()| outer_mark.write(epoch));
             reports.finish(job, format_args!("mark epoch {epoch}"), marked.map(|()| Vec::new()));
         })?;
         let votes = Worker::spawn("votes", reports, move |(job, file, handovers): (_, Box<_>, Vec<_>), reports| {
-            reports.finish(job, "write the vote file", votes.write(&file, &handovers).map(|()| Vec::new()));
+            let written = lock_for_votes.renew().and_then(|()| votes.write(&file, &handovers));
+            reports.finish(job, "write the vote file", written.map(|()| Vec::new()));
         })?;
         let run = charter.clone();
         let updates = Worker::spawn("updates", reports, move |task, reports| match task {

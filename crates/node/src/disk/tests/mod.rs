@@ -79,7 +79,7 @@ fn a_folder_serves_one_peer_at_a_time_and_one_run_for_good() {
 #[test]
 fn a_folder_is_free_once_its_peer_has_left_though_a_child_process_still_has_its_lock_open() {
     let home = tempdir().unwrap();
-    let inherited = open(home.path()).unwrap().lock.0.try_clone().unwrap();
+    let inherited = open(home.path()).unwrap().lock._file.0.try_clone().unwrap();
     assert!(open(home.path()).is_ok());
     drop(inherited);
 }
@@ -377,4 +377,19 @@ fn an_encoded_chunk_comes_back_from_the_shelf_as_it_was() {
     assert!(page.is_shelved() && page.format() == coded.format());
     assert_eq!(page.recall().unwrap(), coded);
     assert!(!page.is_shelved());
+}
+
+#[cfg(unix)]
+#[test]
+fn no_two_peers_write_one_folder_though_its_lock_file_or_the_whole_of_it_is_deleted() {
+    let home = tempfile::tempdir().unwrap();
+    let path = home.path().join("peer");
+    let first = open(&path).unwrap();
+    std::fs::remove_file(path.join("lock")).unwrap();
+    assert!(matches!(open(&path), Err(FolderError::InUse(_))));
+
+    std::fs::remove_dir_all(&path).unwrap();
+    let second = open(&path).unwrap();
+    assert!(matches!(first.lock.renew(), Err(FolderError::InUse(_))));
+    assert!(second.lock.renew().is_ok());
 }
