@@ -32,6 +32,7 @@ mod folder;
 pub(crate) mod format;
 mod home;
 mod jotting;
+mod journal_check;
 pub(crate) mod last_epoch;
 mod lock;
 mod mark;
@@ -65,6 +66,7 @@ pub use folder::{
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
+pub(crate) use journal_check::JournalCheck;
 pub(crate) use lock::Lock;
 pub use mark::MARK_FILES;
 pub use old_folder::{OldFolderError, OldState, read_old_folder};

@@ -57,7 +57,7 @@ impl Updates {
         Ok((Self(folder), seals))
     }
 
-    fn path(&self, seal: &Seal) -> PathBuf {
+    pub(crate) fn path(&self, seal: &Seal) -> PathBuf {
         self.0.join(format!("{:012}-{}.{EXTENSION}", seal.epoch.0, seal.hash()))
     }
 

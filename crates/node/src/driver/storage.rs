@@ -13,7 +13,8 @@ use swarmstep_tensor::{Chunk, Hash, checkpoint};
 use tracing::warn;
 
 use super::worker::{Reports, Worker, measured};
-use crate::disk::{self, Folder, Lock, Page, Room};
+use crate::clock::Clock;
+use crate::disk::{self, Folder, JournalCheck, Lock, Page, Room};
 use crate::status::Paperwork;
 
 /// With the limit on a worker's backlog, this bounds the seals that wait for a disk that hangs.
@@ -72,12 +73,16 @@ impl Storage {
             let written = lock_for_votes.renew().and_then(|()| votes.write(&file, &handovers));
             reports.finish(job, "write the vote file", written.map(|()| Vec::new()));
         })?;
-        let run = charter.clone();
+        let (run, clock, mut journal) = (charter.clone(), Clock::start(), JournalCheck::default());
         let updates = Worker::spawn("updates", reports, move |task, reports| match task {
             UpdateTask::Store(job, seal, update) => {
-                let stored = updates.store(&seal, update).map(|()| Vec::new());
-                let stored = stored.inspect_err(|_| room_for_updates.doubt());
+                let store = || updates.store(&seal, update).inspect_err(|_| room_for_updates.doubt());
+                let stored = journal.check(clock.now()).and_then(|()| store()).map(|()| Vec::new());
+                let is_stored = stored.is_ok();
                 reports.finish(job, format_args!("store the update of epoch {}", seal.epoch), stored);
+                if is_stored {
+                    journal.add(seal.hash(), updates.path(&seal));
+                }
             }
             UpdateTask::Load(job, seal) => {
                 let update =
@@ -86,6 +91,7 @@ impl Storage {
                 finish_load(reports, job, format_args!("load the update of epoch {}", seal.epoch), update);
             }
             UpdateTask::Delete(seal) => {
+                journal.forget(seal);
                 updates.delete(seal).unwrap_or_else(|error| warn!("cannot delete an update: {error}"));
             }
         })?;
