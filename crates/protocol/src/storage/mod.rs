@@ -436,9 +436,9 @@ impl Checkpoints {
 }
 
 /// Whether a seal is of a swarm that is large enough to save its state. A round that has lost its leader as it closed may name
-/// a next roster of one, and a view change fills it again.
+/// a next roster of one, and a view change fills it again. No later checkpoint makes up for one that halts the run.
 fn has_holders(seal: &Seal) -> bool {
-    seal.roster.0.len().max(seal.deciders.len()) >= HOLDERS_TO_SAVE
+    seal.roster.0.len().max(seal.deciders.len()) >= HOLDERS_TO_SAVE || seal.halt().is_some()
 }
 
 fn is_on_stride(seal: &Seal, stride: u64) -> bool {

@@ -112,3 +112,18 @@ fn a_peer_that_closes_the_run_alone_is_not_told_that_it_has_the_last_state() {
     let finishes = [0, LONER].map(|index| swarm.peer(index).snapshot().finish);
     assert_eq!(finishes, [Some(Finish::Leave), Some(Finish::LeaveUnconfirmed)]);
 }
+
+#[test]
+fn a_last_state_that_two_peers_made_is_saved_once_others_come() {
+    for end_at in [6, 7] {
+        let mut swarm = Swarm::new(0);
+        swarm.tamper = Box::new(|it| (it.from < 2 && it.to < 2).then_some(it));
+        deliver(&mut swarm, 0, &signed(ORGANISER, Epoch(end_at), &[Change::Halt(Some(Halt::Ended))]));
+        wait(&mut swarm, RECOVERY);
+        let last = swarm.peer(0).snapshot().tip;
+        assert_eq!((last.halt(), swarm.peer(0).anchors().saved()), (Some(Halt::Ended), None));
+        swarm.tamper = Box::new(Some);
+        let is_saved = |swarm: &Swarm| swarm.peer(0).anchors().saved().is_some_and(|it| it.rank.closed == last.closed);
+        assert!(swarm.run(RECOVERY, is_saved, |_, _| {}), "after an end at {end_at}");
+    }
+}
