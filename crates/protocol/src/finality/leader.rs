@@ -220,7 +220,8 @@ impl Leader {
         cx.resignations.has(peer) && self.reporters.get(peer).is_none_or(|it| it.report.consent.is_none())
     }
 
-    /// Notes whether the voters who have not resigned are a quorum, and tells the nominees if they are not.
+    /// Notes whether the voters who have not resigned are a quorum, and if not tells the nominees, and the voters who
+    /// do not report here. Those may follow another leader for want of knowing who has resigned.
     fn count_remaining(&mut self, cx: &mut Context, position: &Position) {
         let (voters, resigned) = (cx.anchors.voters(), cx.resignations.list().len());
         let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !self.has_resigned(cx, &it.peer));
@@ -229,8 +230,10 @@ impl Leader {
         let known_since = || cx.resignations.short_since(voters, position.plan);
         self.short_since = is_short.then(|| self.short_since.or_else(known_since).unwrap_or(cx.now));
         if is_short && self.recruiting.is_due(cx, HEARTBEAT, resigned, false) {
-            let nominees = cx.anchors.voters().nominees(position.plan, &cx.resignations);
-            let unheard = nominees.iter().filter(|peer| !self.reporters.contains_key(peer));
+            let voters = cx.anchors.voters();
+            let mut needed = voters.nominees(position.plan, &cx.resignations);
+            needed.extend(voters.list().iter().map(|voter| voter.peer));
+            let unheard = needed.iter().filter(|peer| !self.reporters.contains_key(peer));
             for info in unheard.filter_map(|peer| position.plan.info_of(peer)) {
                 resignations::tell(cx, info.contact, false);
             }

@@ -36,7 +36,7 @@ pub(super) fn tell(cx: &mut Context, to: Contact, may_leave: bool) {
 /// Takes in those that are genuine and new. One that is not genuine may only be from before the last handover.
 pub(super) fn learn(cx: &mut Context, resignations: &[Resignation]) {
     for resignation @ Resignation { id, signature } in resignations {
-        let is_new = id.key != cx.me.id.key && !cx.resignations.has(&id.key);
+        let is_new = (id.key != cx.me.id.key || *id == cx.me.id) && !cx.resignations.has(&id.key);
         if is_new
             && cx.anchors.voters().get(&id.key).is_some()
             && cx.signer.verify(&id.key, &digest(cx.anchors.handover(), *id), signature)
