@@ -13,6 +13,7 @@ The log was read up to the damage, and nobody noticed that the vote file's ancho
 ## Fix
 
 If the log lacks the order of the vote file's era, the folder gives only a state that is named by its seal, with `--offline` or without. The refusal lists the seals.
+`audit` and `credit`, which would have counted the undone epochs, refuse too.
 
 ## Test
 

@@ -26,7 +26,9 @@ impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let audit = match Audit::of(&self.folder) {
             Ok(audit) => audit,
-            Err(error @ (AuditError::NoCharter(_) | AuditError::Folder(_))) => return Err(error.into()),
+            Err(error @ (AuditError::NoCharter(_) | AuditError::Folder(_) | AuditError::LacksOrder)) => {
+                return Err(error.into());
+            }
             Err(finding) => {
                 eprintln!("swarmstep: {finding}");
                 return Ok(ExitCode::FAILURE);

@@ -78,6 +78,9 @@ pub enum AuditError {
     /// The seal of this epoch is valid by itself, but not as the successor of the one before it.
     #[error("the chain breaks at epoch {0}: its seal does not follow from the one before")]
     Unlinked(Epoch),
+    /// The vote file is of a later era than the log of handovers.
+    #[error("handovers.log is damaged: it lacks an order, which may have undone epochs. Use another peer's folder")]
+    LacksOrder,
 }
 
 impl Entry {
@@ -120,7 +123,10 @@ impl Audit {
             }
         }
         // Until a seal follows a rollback, only the order shows what has been undone.
-        let order = read_votes(folder)?.1.into_iter().rfind(|anchor| anchor.body.is_order()).map(|it| it.body);
+        let (votes, handovers) = read_votes(folder)?;
+        let order = handovers.into_iter().rfind(|anchor| anchor.body.is_order()).map(|it| it.body);
+        let era = votes.as_ref().and_then(|file| file.newest()).map_or(0, |newest| newest.body.id.era);
+        (era <= order.as_ref().map_or(0, |it| it.id.era)).then_some(()).ok_or(AuditError::LacksOrder)?;
         let undone = order.filter(|it| it.rollback > tip.eras.rollback && tip.has_behind_it(it.floor.rank));
         let is_left = |seal: &&Seal| undone.as_ref().is_some_and(|it| seal.epoch <= it.floor.rank.epoch);
         let tip = newest_first.iter().copied().filter(is_left).find(|it| tip.has_behind_it(it.rank())).unwrap_or(&tip);

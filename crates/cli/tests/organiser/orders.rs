@@ -559,6 +559,7 @@ fn a_disk_whose_log_has_lost_a_rollback_exports_only_a_state_that_is_named() {
     fs::write(run.path("ada/handovers.log"), log).unwrap();
     let (export, seal) = ("export model.safetensors --dir ada --offline", format!("--seal {:.16}", target.seal));
     run.attempt(export).assert_refused(&seal);
+    run.attempt("audit ada").assert_refused("lacks an order");
     run.succeed(&format!("{export} {seal}"));
     assert_eq!(run.exported_steps(), steps);
 }
