@@ -1,6 +1,6 @@
 # WRONG 107: the warning of a spike names a checkpoint that no disk has
 
-**Fixed.** Found by an independent test of the saved history.
+**Narrowed.** The warning is right, and very old checkpoints are still thinned out. Found by an independent test of the saved history.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A refused `--to` or `--epoch` lists those with their seals. They are not taken b
 
 ## Test
 
-`no_recent_checkpoint_is_deleted_while_there_is_room_for_it` in `crates/protocol/tests/hostile/rollbacks.rs`, and the test in `crates/cli/tests/volunteer/trouble.rs`.
+`no_recent_checkpoint_is_deleted_while_there_is_room_for_it` in `crates/protocol/tests/hostile/rollbacks.rs`, and the test in `crates/cli/tests/volunteer/trouble.rs`. `nor_is_an_old_one` is the expected failure.
 
 ## Cost, and what is left
 

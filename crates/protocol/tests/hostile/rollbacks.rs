@@ -201,12 +201,21 @@ fn disks_that_are_full_after_a_rollback_make_room() {
     assert!(saves_after_rollback(swarm));
 }
 
+/// Whether three disks have every saved checkpoint after so many more updates, with no limit on their room.
+fn keeps_all(updates: u64) -> bool {
+    let swarm = &mut settled(u64::MAX);
+    (0..updates / 20).for_each(|_| assert!(saves(swarm, &[0], 20)));
+    let saved = crate::warrants::anchors(swarm).filter(|anchor| anchor.saves());
+    Vec::from_iter(saved.map(|anchor| anchor.body.floor.rank)).into_iter().all(|floor| holders(swarm, floor) >= 3)
+}
+
 #[test]
 fn no_recent_checkpoint_is_deleted_while_there_is_room_for_it() {
-    let swarm = &mut settled(u64::MAX);
-    assert!(saves(swarm, &[0], 40));
-    let saved = crate::warrants::anchors(swarm).filter(|anchor| anchor.saves());
-    for floor in Vec::from_iter(saved.map(|anchor| anchor.body.floor.rank)) {
-        assert!(holders(swarm, floor) >= 3, "epoch {}", floor.epoch);
-    }
+    assert!(keeps_all(40));
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 107")]
+fn nor_is_an_old_one() {
+    assert!(keeps_all(320), "known issue WRONG 107: only the newest 64 stay beside the past floors");
 }
