@@ -190,7 +190,7 @@ fn without_revoked(office: &Office, invitations: Vec<Invitation>) -> Result<Vec<
         earlier: Vec::new(),
         peers: Vec::new(),
     }));
-    let answers = are_delivered(invitations[0].peers(), &notices)?;
+    let answers = are_delivered(invitations[0].peers(), &notices, &office.revoked()?)?;
     let whose = |answer| {
         let rows = invitations.iter().zip(&answers).filter(|(_, it)| **it == answer);
         Vec::from_iter(rows.map(|(invitation, _)| invitation.volunteer().name))

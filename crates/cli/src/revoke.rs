@@ -20,6 +20,8 @@ use crate::{Failure, warrants};
 
 /// A handover takes a few round trips and writes, or some seconds more if the revoked voter was the leader.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+/// A line for --deliver has up to so many of the folder's other revocations, so that it takes no revoked peer's word.
+const CARRIED_REVOCATIONS: usize = 32;
 const IF_IT_VOTED: &str = "If this volunteer was a voter, revoke no other until `swarmstep status` shows that epochs are \
                            backed. If they stay unbacked, start the absent voters, or run `swarmstep recover`.";
 
@@ -87,6 +89,10 @@ impl Command {
             (None, given) => text_or_file::<Notice>(given.as_deref().unwrap_or_default())?,
         };
         if self.offline {
+            let others = Office::open(&self.dir)?.revocations()?.into_iter().rev();
+            let others = others.filter(|other| notice.revocations().all(|own| own != *other));
+            let others = Vec::from_iter(others.take(CARRIED_REVOCATIONS.saturating_sub(notice.earlier.len())));
+            notice.earlier.extend(others);
             notice.to_string().parse::<Notice>().map_err(|_| Problem::TooLong)?;
             writeln!(io::stdout(), "{notice}")?;
             eprintln!("Not in force yet. On any machine that is online, run: swarmstep revoke --deliver <that line>");
@@ -95,19 +101,20 @@ impl Command {
         if !self.peers.is_empty() {
             notice.peers = self.peers.clone();
         }
+        let revoked = if self.name.is_some() { Office::open(&self.dir)?.revoked()? } else { Vec::new() };
         // If the swarm has what was signed just now, the folder is an old one, and the name may have been invited since.
-        let mut is_old = is_delivered(&notice)?;
+        let mut is_old = is_delivered(&notice, &revoked)?;
         if is_old.is_none()
             && let Some(members) = self.members_from_dht()?
         {
             notice.peers = members;
-            is_old = is_delivered(&notice)?;
+            is_old = is_delivered(&notice, &revoked)?;
         }
         while let (Some(true), Some(name)) = (is_old, &self.name) {
             notice = Notice { peers: notice.peers, ..sign(name)? };
-            is_old = is_delivered(&notice)?;
+            is_old = is_delivered(&notice, &revoked)?;
         }
-        let outcomes = deliver(&notice)?;
+        let outcomes = deliver(&notice, &revoked)?;
         for (place, outcome) in &outcomes {
             outcome.as_ref().err().inspect(|error| eprintln!("{place}: {error}"));
         }

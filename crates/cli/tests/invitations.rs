@@ -130,6 +130,47 @@ fn the_list_of_peers_is_read_as_windows_editors_save_it() {
 }
 
 #[test]
+fn a_peer_that_has_missed_its_own_revocation_cannot_confirm_the_next() {
+    let (home, _first) = run();
+    printed(swarmstep(home.path(), &["invite", "eve"]));
+    let (office, folder) = (Office::open(home.path()).unwrap(), home.path().join("mal"));
+    let invitation = office.prepare_peer(&folder, &"mal".parse().unwrap()).unwrap().with_peers(Vec::new());
+    drop(office);
+    printed(swarmstep(home.path(), &["revoke", "mal"]));
+    let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(folder, invitation) };
+    let mal = Node::start(config, None::<NoTrainer>, ()).unwrap();
+    let (place, line) =
+        (mal.listen_address().to_string(), printed(swarmstep(home.path(), &["revoke", "eve", "--offline"])));
+    assert!(complaint(swarmstep(home.path(), &["revoke", "eve", "--peer", &place])).contains("MAY BE IN FORCE"));
+    assert!(
+        complaint(swarmstep(home.path(), &["revoke", "--deliver", line.trim(), "--peer", &place]))
+            .contains("MAY BE IN FORCE")
+    );
+}
+
+#[test]
+#[cfg(unix)]
+fn a_peer_that_could_not_read_its_revocations_at_its_start_does_not_write_over_them() {
+    let (home, first) = run();
+    let [eve, _] = ["eve", "fay"].map(|name| printed(swarmstep(home.path(), &["invite", name])));
+    printed(swarmstep(home.path(), &["revoke", "eve"]));
+    first.handle().leave();
+    first.wait().unwrap();
+    // A link to itself cannot be read, and can be replaced.
+    let (path, aside) = (home.path().join("first/revocations"), home.path().join("aside"));
+    fs::rename(&path, &aside).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(home.path().join("first"), None) };
+    let first = Node::start(config, None::<NoTrainer>, ()).unwrap();
+    fs::rename(&aside, &path).unwrap();
+
+    let places = vec![first.listen_address().into()];
+    let notice = Office::open(home.path()).unwrap().revoke(&"fay".parse().unwrap(), &places).unwrap();
+    assert!(swarmstep_node::deliver(&notice, &[]).unwrap()[0].1.is_ok());
+    assert!(!is_welcome(&eve.parse::<Invitation>().unwrap().with_peers(places).to_string()));
+}
+
+#[test]
 fn inviting_a_name_again_says_that_it_is_a_renewal() {
     let (home, _peer) = run();
     let says_renewal = |folder: &Path, arguments: &[&str]| {

@@ -24,7 +24,7 @@ pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<(), Failure> 
         Scouted::Nobody => Vec::new(),
     };
     let notice = Notice { run: invitation.run(), revocation, earlier, peers };
-    if deliver(&notice)?.iter().any(|(_, outcome)| outcome.is_ok()) {
+    if deliver(&notice, &office.revoked()?)?.iter().any(|(_, outcome)| outcome.is_ok()) {
         office.note_delivered(notice.revocations())?;
         eprintln!(
             "A peer now has the revocation of {}, which was signed earlier. {IF_IT_VOTED}",

@@ -10,13 +10,13 @@ use libp2p::core::upgrade::OutboundConnectionUpgrade;
 use libp2p::core::{Endpoint, UpgradeInfo};
 use libp2p::{Transport, noise};
 use multistream_select::{Version, dialer_select_proto};
-use swarmstep_protocol::PeerKey;
+use swarmstep_protocol::{InvitationId, PeerKey};
 use swarmstep_trust::door::{self, Answer, Knock, Rebuff};
 use swarmstep_trust::{Gate, Invitation, Notice, Pass, Revocation, SignedCharter};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
-use super::{Directory, wire};
+use super::{Directory, invitation_id, wire};
 use crate::keys::{Identity, key_of};
 use crate::transport::{RawTransport, Socket, multiaddr};
 
@@ -120,26 +120,41 @@ pub(crate) async fn deliver(
     version: u32,
     notice: &Notice,
     revocation: Revocation,
+    revoked: &[InvitationId],
 ) -> Result<(), ErrandError> {
     let (listener, _, answer, _) = knock(dialling, &Identity::generate(), version, Knock::Deliver(revocation)).await?;
-    from_member(notice, &listener, answer)
+    from_member(notice, revoked, &listener, answer)
 }
 
 /// Whether a member proves that it has a notice's newest revocation already.
-pub(crate) async fn has_revocation(dialling: Dialling, version: u32, notice: &Notice) -> Result<bool, ErrandError> {
+pub(crate) async fn has_revocation(
+    dialling: Dialling,
+    version: u32,
+    notice: &Notice,
+    revoked: &[InvitationId],
+) -> Result<bool, ErrandError> {
     let question = Knock::Ask(notice.revocation.volunteer);
     match knock(dialling, &Identity::generate(), version, question).await? {
         (_, _, Answer::Revoked(proof), _) if proof == notice.revocation => Ok(true),
-        (listener, _, answer, _) => from_member(notice, &listener, answer).map(|()| false),
+        (listener, _, answer, _) => from_member(notice, revoked, &listener, answer).map(|()| false),
     }
 }
 
-/// Succeeds for a welcome from a member whom the notice does not expel.
-fn from_member(notice: &Notice, listener: &PeerKey, answer: Answer) -> Result<(), ErrandError> {
+/// Succeeds for a welcome from a member whom the notice does not expel, and who was not `revoked` before.
+fn from_member(
+    notice: &Notice,
+    revoked: &[InvitationId],
+    listener: &PeerKey,
+    answer: Answer,
+) -> Result<(), ErrandError> {
     let mut gate = Gate::new(notice.run);
     notice.revocations().try_for_each(|revocation| gate.revoke(revocation).map(drop)).map_err(io::Error::other)?;
     match answer {
-        Answer::Welcome(pass) if gate.judge(listener, &pass).is_ok() => Ok(()),
+        Answer::Welcome(pass)
+            if gate.judge(listener, &pass).is_ok() && !revoked.contains(&invitation_id(pass.volunteer.key)) =>
+        {
+            Ok(())
+        }
         _ => Err(Rebuff::Stranger.into()),
     }
 }

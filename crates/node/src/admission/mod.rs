@@ -60,6 +60,8 @@ struct State {
     present: HashMap<(PeerKey, VolunteerKey), usize>,
     unannounced: Vec<Revocation>,
     saved_revocations: usize,
+    /// Their file could not be read at the start. It must be before it is written.
+    has_unread_revocations: bool,
     has_new_passes: bool,
     wanted: Wanted,
     directory: Directory,
@@ -120,11 +122,14 @@ impl Admission {
         dossier: Dossier,
     ) -> Arc<Self> {
         let (pass, mut gate) = (invitation.pass(identity.key(), identity), Gate::new(charter.run()));
-        dossier.revocations().into_iter().for_each(|revocation| _ = gate.revoke(revocation));
+        let stored = dossier.try_revocations();
+        let has_unread_revocations = stored.is_err();
+        stored.into_iter().flatten().for_each(|revocation| _ = gate.revoke(revocation));
         dossier.passes().into_iter().chain([pass.clone()]).for_each(|pass| gate.remember(pass));
         let saved_revocations = gate.revocations().len();
         let state = State {
             saved_revocations,
+            has_unread_revocations,
             has_new_passes: true,
             gate,
             present: HashMap::new(),
@@ -304,12 +309,16 @@ impl Admission {
 
     pub(crate) fn has_unsaved_revocations(&self) -> bool {
         let state = self.state();
-        state.gate.revocations().len() > state.saved_revocations
+        state.gate.revocations().len() > state.saved_revocations || state.has_unread_revocations
     }
 
     /// Blocks until every revocation known so far is synced.
     pub(crate) fn save_revocations(&self) -> Result<(), FolderError> {
         let dossier = self.dossier.lock().expect("nothing panics while it holds this");
+        if self.state().has_unread_revocations {
+            dossier.try_revocations()?.into_iter().for_each(|revocation| _ = self.revoke(revocation));
+            self.state().has_unread_revocations = false;
+        }
         if self.has_unsaved_revocations() {
             let revocations: Vec<_> = self.gate(|gate| gate.revocations().collect());
             dossier.write_revocations(&revocations)?;

@@ -31,6 +31,11 @@ impl Dossier {
         read(&self.revocations)
     }
 
+    /// The same, but a file that cannot be read just now is an error. It may have the only copy of a revocation.
+    pub(crate) fn try_revocations(&self) -> Result<Vec<Revocation>, FolderError> {
+        try_read(&self.revocations)
+    }
+
     pub(crate) fn passes(&self) -> Vec<Pass> {
         read(&self.passes)
     }
@@ -49,9 +54,14 @@ impl Dossier {
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> Vec<T> {
-    let whole = |bytes: Vec<u8>| file::verified(&bytes).ok_or_else(|| FolderError::Damaged(path.into()));
-    file::read(path).and_then(|bytes| bytes.map_or(Ok(Vec::new()), whole)).unwrap_or_else(|_| {
-        warn!("{} cannot be read; other peers will supply what it held", path.display());
-        Vec::new()
-    })
+    try_read(path).unwrap_or_else(|_| skip(path))
+}
+
+fn try_read<T: DeserializeOwned>(path: &Path) -> Result<Vec<T>, FolderError> {
+    Ok(file::read(path)?.map_or(Vec::new(), |bytes| file::verified(&bytes).unwrap_or_else(|| skip(path))))
+}
+
+fn skip<T>(path: &Path) -> Vec<T> {
+    warn!("{} cannot be read; other peers will supply what it held", path.display());
+    Vec::new()
 }

@@ -40,7 +40,7 @@ fn revoke(name: &str, at: SocketAddr) -> bool {
     let organiser = organiser("toy");
     let revocation = organiser.revoke(invitation("toy", name).volunteer().key);
     let notice = Notice { run: organiser.charter().run(), revocation, earlier: Vec::new(), peers: vec![at.into()] };
-    deliver(&notice).unwrap()[0].1.is_ok()
+    deliver(&notice, &[]).unwrap()[0].1.is_ok()
 }
 
 fn ending(peer: Volunteer) -> Result<(), StopError> {
