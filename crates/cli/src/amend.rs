@@ -5,6 +5,7 @@ mod close;
 mod forecast;
 #[cfg(test)]
 mod tests;
+pub mod through_orders;
 mod version_3000;
 pub mod words;
 
@@ -17,7 +18,7 @@ use swarmstep_node::office::Office;
 use swarmstep_node::text_or_file;
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_node::visit::Visit;
-use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Footing, Quorum, Settings, VERSION};
+use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Footing, Quorum, Seal, Settings, VERSION};
 
 use self::changes::{Changes, check_fit};
 use self::forecast::Forecast;
@@ -89,6 +90,7 @@ impl Command {
         options.refuse_overruled_peers(&visit)?;
         let added = self.changes.amendments(&Forecast::new(&charter, &footing))?;
         let Footing { head, amendments: earlier, run_epoch } = &footing;
+        self.note_confirmed(head)?;
         println!("{:?} is at epoch {run_epoch}{}.", charter.name, words::halt(head.halt()));
         if added.is_empty() {
             words::settings(&charter, head).iter().for_each(|line| println!("  {line}"));
@@ -117,10 +119,16 @@ impl Command {
         eprintln!("Delivering it, and waiting for the next seal. It goes on its way even if this is interrupted.");
         let head = visit.confirm(amendments.clone(), PATIENCE)?.ok_or(Problem::Unconfirmed)?;
         head.course().amendments().includes(&amendments).then_some(()).ok_or(Problem::Outranked)?;
+        self.note_confirmed(&head)?;
         check_effect(&charter, head.course(), first_own..new.end)?;
         println!("Confirmed by a quorum. The run is at epoch {}{}.", head.epoch, words::halt(head.halt()));
         words::entries(&charter, head.course())[new].iter().for_each(|line| println!("  {line}"));
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn note_confirmed(&self, head: &Seal) -> Result<(), Failure> {
+        let office = self.options.office()?;
+        Ok(office.map_or(Ok(()), |office| office.note_confirmed(head.course().amendments(), head.epoch))?)
     }
 
     /// Shows the difference, and asks.

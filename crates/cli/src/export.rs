@@ -262,7 +262,7 @@ impl Command {
     }
 
     /// Begins a visit. With no peer's folder it has an empty one, which must last as long.
-    fn visit(&self) -> Result<(Visit, Option<TempDir>), Failure> {
+    fn visit(&self, peers: &[Place]) -> Result<(Visit, Option<TempDir>), Failure> {
         let invitation = find_invitation(self.invitation.as_deref())?;
         let empty = (self.dir.is_none() && invitation.is_some()).then(tempfile::tempdir).transpose()?;
         let folder = self.dir.as_deref().or(empty.as_ref().map(TempDir::path)).ok_or(Problem::NoRun)?;
@@ -270,11 +270,11 @@ impl Command {
             eprintln!("Asking the swarm what it has.");
         }
         let mut meter = Meter::new();
-        Ok((Visit::begin(folder, invitation, &self.peers, move |tidings| meter.show(tidings))?, empty))
+        Ok((Visit::begin(folder, invitation, peers, move |tidings| meter.show(tidings))?, empty))
     }
 
     fn fetch(&self, destination: &Destination, wish: Wish, slots: Slots) -> Result<Fetched, Failure> {
-        let (visit, _folder) = self.visit()?;
+        let (visit, _folder) = self.visit(&self.peers)?;
         self.may_replace(destination, Some(visit.charter().charter().id()))?;
         visit.fetch(wish, slots).map_err(|error| match error {
             FetchError::Visit(error) => Problem::Visit(error).into(),

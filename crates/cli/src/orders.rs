@@ -16,6 +16,7 @@ use swarmstep_protocol::{
     VisitError, Voter, Wish,
 };
 
+use crate::amend::through_orders::Brought;
 use crate::meter::Meter;
 use crate::warrants::{self, Obstacle};
 use crate::{Failure, amend};
@@ -360,6 +361,8 @@ impl Options {
             println!("{MAY_TRAIN_APART}");
         }
         self.warn_of_revocations()?;
+        let brought = Brought::by(self.office()?, false)?;
+        brought.warnings.iter().for_each(|warning| eprintln!("  {warning}"));
         println!("  The new voters: {}.", names(visit, invited, next));
         let approval = match self.ask(visit, request)? {
             Some(line) if line.is_empty() && self.force => return Ok(false),
@@ -367,24 +370,13 @@ impl Options {
             None => Office::open(&self.dir)?.approve(request, risk)?,
         };
         let warrant = request.signed_warrant(&run, &approval).ok_or(Problem::Forged)?;
-        self.bring_amendments(visit)?;
+        visit.bring(brought.amendments);
         eprintln!("Delivering the warrant, and waiting for the new voters' first anchor.");
         let is_in_effect = visit.deliver_warrant(warrant, patience(visit))?;
         if is_in_effect {
             println!("In effect: the new voters have made an anchor, and the run goes on.");
         }
         Ok(is_in_effect)
-    }
-
-    /// The peers who are left may be just those who have missed an amendment.
-    fn bring_amendments(&self, visit: &mut Visit) -> Result<(), Failure> {
-        match self.office()? {
-            Some(office) => visit.bring(office.amendments()?),
-            None => eprintln!(
-                "If the run has been amended, check afterwards that `swarmstep amend --offline` lists it all."
-            ),
-        }
-        Ok(())
     }
 
     /// Refuses to take the word of peers that have missed the key's last order, unless that is forced.
@@ -446,15 +438,18 @@ impl Options {
             Repeat::Perhaps => println!("{MAY_REPEAT}"),
             Repeat::Yes => println!("{REPEATS}"),
         }
-        let draft = match draft {
+        let mut draft = match draft {
             Err(FetchError::Visit(VisitError::NoAnswer)) => Err(Problem::NoAnswer)?,
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
+        let brought = Brought::by(self.office()?, draft.is_at_work)?;
+        draft.order.reached = draft.order.reached.max(brought.reached);
         let request = Request { basis: draft.basis.clone(), subject: Subject::Order(draft.order.clone().into()) };
         let office = self.office()?;
         let risk = office.as_ref().map(|office| office.risk(&request)).transpose()?.flatten();
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
         explain(&visit, &invited, &draft, risk);
+        brought.warnings.iter().for_each(|warning| eprintln!("  {warning}"));
         self.warn_of_revocations()?;
         if (draft.stakes.is_loss() || repeat != Repeat::No || risk.is_some()) && !self.force {
             return Err(Problem::Loss.into());
@@ -477,7 +472,7 @@ impl Options {
         }
         self.office()?.map(|office| office.release(order.body.id.era)).transpose()?;
         let epoch = order.body.head.epoch;
-        self.bring_amendments(&mut visit)?;
+        visit.bring(brought.amendments);
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = patience(&visit);
         match visit.deliver(order, patience)? {

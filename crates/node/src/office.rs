@@ -14,6 +14,7 @@
 //! | `spare-states/` | the states of forced orders that too few peers had |
 //! | `warrants` | the id, the handover and the signers of each warrant that has been signed, one to a line |
 //! | `amendments` | the last list of amendments that has been signed |
+//! | `amendments-confirmed` | the last that was seen in an anchored seal, and the epoch of that |
 //! | `original` | where it was written, by which a copy of the folder knows that its lists may be out of date |
 //! | `office.lock` | nothing; locked while a command works here |
 

@@ -134,6 +134,22 @@ fn a_cool_down_that_comes_late_has_all_its_steps() {
 }
 
 #[test]
+fn so_has_one_that_is_planned_during_a_pause() {
+    let mut run = Run::after(3001, &["--pause", "--cool-down 4 --from 6", "--resume"]);
+    assert_eq!(run.steps(9), [1.0, 1.0, 0.75, 0.5, 0.25, 0.0]);
+    let mut run = Run::after(0, &["--pause", "--cool-down 4 --from 9", "--resume"]);
+    assert!(run.steps(20).ends_with(&[1.0, 0.75, 0.5, 0.25, 0.0]));
+}
+
+#[test]
+fn an_end_that_is_taken_back_is_not_counted_down_to() {
+    for version in [0, 3001] {
+        let run = Run::after(version, &["--end --from 500", "--resume --from 500", "--end --from 900"]);
+        assert_eq!(run.course.planned_end(), Some(Epoch(900)));
+    }
+}
+
+#[test]
 fn a_change_that_is_agreed_to_late_is_for_the_epoch_after_that_and_one_that_is_delivered_too_late_is_not_confirmed() {
     let then = Run::after(3001, &["--lr 0.5 --from 10"]);
     let mut now = then.clone();

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use swarmstep_node::trust::Place;
 use swarmstep_node::visit::{FetchError, Next};
 use swarmstep_node::{JoinError, StartError};
 use swarmstep_organiser::Destination;
@@ -24,6 +25,8 @@ struct Unsaved(Epoch);
 #[derive(Default)]
 struct Seen {
     has_met_swarm: bool,
+    /// Where peers last answered. Those that the invitation names may leave.
+    places: Vec<Place>,
     /// Whether the run had ended on the last checkpoint that was written, when a peer last answered.
     had_ended: bool,
 }
@@ -61,9 +64,12 @@ impl Command {
     fn export_next(&self, seen: &mut Seen) -> Result<bool, Failure> {
         // Two runs, or two histories of one, may share an epoch.
         let path = |saved: Rank| self.file.join(format!("epoch-{:09}-{:.8}.safetensors", saved.epoch.0, saved.seal));
-        let (mut visit, _folder) = self.visit()?;
+        let (mut visit, _folder) = self.visit(&[&self.peers[..], &seen.places].concat())?;
         let next = visit.next_saved(|saved| !path(saved).exists())?;
         seen.has_met_swarm = true;
+        if let places @ [_, ..] = &visit.places_in_reach()[..] {
+            seen.places = places.into();
+        }
         seen.had_ended &= !visit.has_answer();
         let (saved, is_last) = match next {
             Next::Saved { checkpoint, is_last } => (checkpoint, is_last),

@@ -150,3 +150,49 @@ fn a_run_whose_voters_have_gone_at_its_end_is_closed_without_them() {
     assert!(said.contains("No quorum is there"), "{said}");
     assert!(first.program.ends().success());
 }
+
+#[test]
+fn a_rollback_keeps_in_force_what_had_begun_and_delivers_nothing_that_was_only_signed() {
+    let (run, helpers, trainer, steps) = swarm("");
+    name_in_office(&run, &helpers[0]);
+    let saved = trainer.seals().iter().find(|seal| seal.closed == steps).unwrap().epoch;
+    run.succeed("amend --dir office --lr 0.25 --from 90 --yes");
+    // As if it had been seen at that epoch, among peers that are lost since.
+    let office = Office::open(&run.path("office")).unwrap();
+    let earlier = office.confirmed_amendments().unwrap().0;
+    assert_eq!(earlier, office.amendments().unwrap());
+    office.note_confirmed(&earlier, Epoch(90)).unwrap();
+    drop(office);
+    let abandoned = answering(&run, "amend --dir first --offline --lr 8", "swarmstep_request_", |request| {
+        run.succeed(&format!("sign {request} --dir office --yes"));
+        "no".into()
+    });
+    abandoned.assert_refused("approval");
+
+    run.succeed(&format!("rollback --dir office --to {saved} --yes"));
+    trainer.until(|seal| seal.eras.rollback > 0 && seal.closed > steps);
+    let first = trainer.seals().into_iter().find(|seal| seal.eras.rollback > 0 && seal.closed > steps).unwrap();
+    assert_eq!(Vec::from_iter(first.course().changes(steps + 1)), [Change::PeakRate(0.25)]);
+}
+
+#[test]
+fn a_follower_outlasts_the_peer_that_it_was_sent_to_and_does_not_go_by_a_stopped_peers_folder() {
+    let (run, [first, ada, _ben], trainer, steps) = swarm("");
+    let _cleo = run.join("cleo", &first, "");
+    let mut follower =
+        Program::start(run.command(&format!("export one --follow --invitation {}", run.invite("archive", &ada))));
+    follower.says("the saved checkpoint of epoch");
+    drop(ada);
+    trainer.go_on();
+    let epochs = |folder: &str| {
+        let names = fs::read_dir(run.path(folder)).unwrap().map(|entry| entry.unwrap().file_name());
+        Vec::from_iter(names.filter_map(|name| name.to_str()?.split('-').nth(1)?.parse::<u64>().ok()))
+    };
+    // A visit that began before Ada left could write one more.
+    eventually("three more files", || (epochs("one").len() >= 4).then_some(()));
+
+    let stale = trainer.seals().iter().find(|seal| seal.closed == steps).unwrap().epoch;
+    let mut follower = Program::start(run.command("export two --follow --dir ada"));
+    follower.says("the saved checkpoint of epoch");
+    assert!(epochs("two").iter().all(|&epoch| epoch > stale.0));
+}

@@ -1,6 +1,7 @@
 //! The last list of amendments that the key has signed. The next one must include it, or the run could take either.
 
-use swarmstep_protocol::{Amendment, Amendments, PeerKey};
+use serde::de::DeserializeOwned;
+use swarmstep_protocol::{Amendment, Amendments, Epoch, PeerKey};
 use swarmstep_trust::{Approval, Request};
 
 use super::{Office, OfficeError};
@@ -8,12 +9,27 @@ use crate::Ed25519Verifier;
 use crate::disk::{FolderError, file, format};
 
 const AMENDMENTS_FILE: &str = "amendments";
+const CONFIRMED_FILE: &str = "amendments-confirmed";
 
 impl Office {
     /// The last that were signed here, whether or not they were ever delivered.
     pub fn amendments(&self) -> Result<Amendments, OfficeError> {
-        let path = self.folder.join(AMENDMENTS_FILE);
-        let Some(bytes) = file::read(&path)? else { return Ok(Amendments::default()) };
+        self.read_or_default(AMENDMENTS_FILE)
+    }
+
+    /// The last that a command here has seen in an anchored seal, and that seal's epoch.
+    pub fn confirmed_amendments(&self) -> Result<(Amendments, Epoch), OfficeError> {
+        self.read_or_default(CONFIRMED_FILE)
+    }
+
+    /// Takes note of such a seal.
+    pub fn note_confirmed(&self, amendments: &Amendments, epoch: Epoch) -> Result<(), OfficeError> {
+        Ok(file::write(&self.folder.join(CONFIRMED_FILE), &file::checksummed(&(amendments, epoch)))?)
+    }
+
+    fn read_or_default<T: Default + DeserializeOwned>(&self, name: &str) -> Result<T, OfficeError> {
+        let path = self.folder.join(name);
+        let Some(bytes) = file::read(&path)? else { return Ok(T::default()) };
         Ok(file::verified(&bytes).ok_or(FolderError::Damaged(path))?)
     }
 

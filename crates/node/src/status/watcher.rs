@@ -7,8 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Activity, Assurance, Change, Charter, HOLDERS_TO_SAVE, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time,
-    Unsound, Voters,
+    Activity, Assurance, Charter, HOLDERS_TO_SAVE, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
 };
 use swarmstep_tensor::Stage;
 use tracing::warn;
@@ -500,11 +499,7 @@ impl Drop for Watcher {
 /// Until the schedule reaches 0, or an amendment ends the run.
 fn epochs_left(tip: &Seal, charter: &Arc<Charter>) -> Option<u64> {
     let by_schedule = tip.next_charter(charter).model.last_step().map(|last| last.saturating_sub(tip.closed));
-    let halts = tip.course().pending().filter(|it| matches!(it.change, Change::Halt(_)));
-    // Of two for one epoch, the later counts.
-    let halts = std::collections::BTreeMap::from_iter(halts.map(|it| (it.from, it.change)));
-    let ends = halts.into_iter().filter(|(_, it)| matches!(*it, Change::Halt(halt) if halt >= Some(Halt::Ended)));
-    let by_amendments = ends.map(|(from, _)| from.0.saturating_sub(tip.epoch.next().0));
+    let by_amendments = tip.course().planned_end().map(|from| from.0.saturating_sub(tip.epoch.next().0)).into_iter();
     by_amendments.chain(by_schedule).chain((tip.halt() >= Some(Halt::Ended)).then_some(0)).min()
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use swarmstep_protocol::{Epoch, Rank, RunEnd, VisitError};
+use swarmstep_trust::{MAX_PLACES, Place};
 
 use super::{FetchError, Visit};
 
@@ -27,6 +28,11 @@ impl Visit {
     /// Whether any peer has ever answered.
     pub fn has_answer(&self) -> bool {
         self.visitor.has_answer()
+    }
+
+    /// Some of the peers in reach, at which to begin the next visit.
+    pub fn places_in_reach(&self) -> Vec<Place> {
+        self.visitor.addresses_in_reach().take(MAX_PLACES).map(Place::from).collect()
     }
 
     /// Waits until the newest saved checkpoint is one that `is_wanted`, or none can follow.

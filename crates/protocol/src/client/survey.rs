@@ -195,6 +195,11 @@ impl Survey {
         self.anchors.voters().list().iter().filter(|voter| self.passes.knows_revoked(voter.invitation)).count()
     }
 
+    /// Where the peers in reach can be dialled.
+    pub fn addresses_in_reach(&self) -> impl Iterator<Item = SocketAddr> {
+        self.sources.values().filter_map(|source| source.address)
+    }
+
     pub fn is_in_touch(&self, peer: PeerId) -> bool {
         self.sources.contains_key(&peer)
     }
@@ -459,7 +464,7 @@ impl Survey {
         let silent = self.sources.iter().filter(|(_, source)| self.now - source.heard > SILENCE);
         Vec::from_iter(silent.map(|(&peer, _)| peer)).into_iter().for_each(|peer| self.hang_up(peer));
 
-        let reached: BTreeSet<SocketAddr> = self.sources.values().filter_map(|source| source.address).collect();
+        let reached: BTreeSet<SocketAddr> = self.addresses_in_reach().collect();
         let due = self.addresses.iter_mut().filter(|(address, due)| self.now >= **due && !reached.contains(address));
         let due = due.filter(|(address, _)| self.first_addresses.is_empty() || self.first_addresses.contains(address));
         let mut due = Vec::from_iter(due.filter(|_| self.sources.len() < MAX_SOURCES));

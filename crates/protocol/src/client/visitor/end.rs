@@ -1,5 +1,6 @@
 //! Whether the run has ended. A checkpoint's own seal cannot say, since the run may have been resumed after it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::Visitor;
@@ -35,6 +36,11 @@ impl Visitor {
     /// Whether any peer has ever answered.
     pub fn has_answer(&self) -> bool {
         self.survey.has_answer()
+    }
+
+    /// Where the peers in reach can be dialled, for a later visit.
+    pub fn addresses_in_reach(&self) -> impl Iterator<Item = SocketAddr> {
+        self.survey.addresses_in_reach()
     }
 
     /// How long after its end a run's last state may still come to be saved.

@@ -3,6 +3,7 @@
 //! So the settings of an update follow from its seal alone. A peer that steps, replays, audits or joins needs nothing else,
 //! and no two can differ on them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -51,6 +52,16 @@ impl Course {
     pub fn pending(&self) -> impl Iterator<Item = Amendment> {
         let places = Amendment::in_order(self.amendments.list(), |_| true).into_iter();
         places.filter(|&at| self.onsets[at].is_none()).map(|at| self.amendments.list()[at])
+    }
+
+    /// The first epoch that a pending amendment ends the run at.
+    pub fn planned_end(&self) -> Option<Epoch> {
+        // Of two for one epoch, the later counts.
+        let halts = BTreeMap::from_iter(self.pending().filter_map(|it| match it.change {
+            Change::Halt(halt) => Some((it.from, halt)),
+            _ => None,
+        }));
+        halts.into_iter().find(|&(_, halt)| halt >= Some(Halt::Ended)).map(|(from, _)| from)
     }
 
     /// The epoch from which the organiser has let the run go on, if it is halted before that. So it is on a branch that
