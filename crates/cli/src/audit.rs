@@ -26,7 +26,12 @@ impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let audit = match Audit::of(&self.folder) {
             Ok(audit) => audit,
-            Err(error @ (AuditError::NoCharter(_) | AuditError::Folder(_) | AuditError::LacksOrder)) => {
+            Err(
+                error @ (AuditError::NoCharter(_)
+                | AuditError::Misnamed(_)
+                | AuditError::Folder(_)
+                | AuditError::LacksOrder),
+            ) => {
                 return Err(error.into());
             }
             Err(finding) => {
@@ -100,7 +105,10 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
         let Entry { seal, standing } = entry;
         for gap in audit.gaps.iter().filter(|gap| gap.before == seal.epoch && *standing == Standing::Kept) {
             let Gap { after, before, closed } = gap;
-            writeln!(out, "gap: this peer has no seals for {closed} epochs closed between {after} and {before}")?;
+            let is_unknown =
+                |it: &Entry| it.standing == Standing::Unknown && (*after..*before).contains(&it.seal.epoch);
+            let sure = if audit.entries.iter().any(is_unknown) { " that surely count" } else { "" };
+            writeln!(out, "gap: this peer has no seals{sure} for {closed} epochs closed between {after} and {before}")?;
         }
         let remark = match standing {
             Standing::Kept => "",

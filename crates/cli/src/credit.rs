@@ -44,7 +44,13 @@ impl Command {
         let mut summary = format!("{samples} samples in {} epochs.", HumanCount(seen));
         if seen < closed {
             let missed = HumanCount(closed - seen);
-            summary += &format!(" The run's other {missed} are not counted, as this peer has no seals for them.");
+            summary += &format!(" The run's other {missed} are not counted, as this peer has no seals for them");
+            summary += &match audit.epochs_unknown() {
+                0 => ".".into(),
+                unknown => {
+                    format!(", or for {} cannot tell whether the run kept those that it has.", HumanCount(unknown))
+                }
+            };
         }
         if let Some(file) = &self.csv {
             sheet::write_report(file, &sheet::encode(b',', rows().map(Vec::from)))?;

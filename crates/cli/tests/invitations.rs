@@ -171,6 +171,14 @@ fn a_peer_that_could_not_read_its_revocations_at_its_start_does_not_write_over_t
 }
 
 #[test]
+fn commands_that_take_a_peers_folder_know_the_organisers() {
+    let (home, _peer) = run();
+    for command in [&["status", "--dir", "."][..], &["dashboard", "--dir", "."], &["audit", "."], &["credit", "."]] {
+        assert!(complaint(swarmstep(home.path(), command)).contains("is the organiser's folder"));
+    }
+}
+
+#[test]
 fn inviting_a_name_again_says_that_it_is_a_renewal() {
     let (home, _peer) = run();
     let says_renewal = |folder: &Path, arguments: &[&str]| {

@@ -1,6 +1,8 @@
 //! Verifies the chain of seals in a peer's folder, and says who contributed what. The folder is neither locked nor
 //! changed, so its peer may be running.
 
+mod floors;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
@@ -10,9 +12,10 @@ use swarmstep_protocol::{Charter, Epoch, PeerKey, Samples, Seal, SealError};
 use swarmstep_tensor::Hash;
 use swarmstep_trust::Name;
 
-use crate::Ed25519Verifier;
-use crate::disk::{Dossier, FolderError, read_seals, read_signed_charter, read_votes};
+use self::floors::Floors;
+use crate::disk::{Dossier, FolderError, SEALS_FILE, read_seals, read_signed_charter, read_votes};
 use crate::status::Ledger;
+use crate::{Ed25519Verifier, JoinError};
 
 /// What a folder's seals prove.
 #[derive(Debug)]
@@ -45,7 +48,7 @@ pub enum Standing {
     Kept,
     /// On a branch that the peer has left.
     Abandoned,
-    /// Before a gap that is too long for the seals after it to say which branch they came from.
+    /// Before a gap that is too long for the seals after it to say which branch they came from, and not known to lead to a floor.
     Unknown,
 }
 
@@ -66,6 +69,9 @@ pub enum AuditError {
     /// No peer has run in it.
     #[error("{0} is not a peer's folder: it has no charter")]
     NoCharter(PathBuf),
+    /// It is the organiser's.
+    #[error(transparent)]
+    Misnamed(JoinError),
     /// A file cannot be read, or its charter is damaged.
     #[error(transparent)]
     Folder(#[from] FolderError),
@@ -98,6 +104,9 @@ impl Audit {
     /// Checks every seal in `folder` as a peer would, and every link whose two ends are there.
     pub fn of(folder: &Path) -> Result<Self, AuditError> {
         let signed = read_signed_charter(folder)?.ok_or_else(|| AuditError::NoCharter(folder.into()))?;
+        if let Some(error) = JoinError::if_organisers(folder).filter(|_| !folder.join(SEALS_FILE).exists()) {
+            return Err(AuditError::Misnamed(error));
+        }
         let charter = signed.charter().clone();
         let genesis = Seal::genesis(&charter);
         let (logged, torn_bytes) = read_seals(folder)?;
@@ -124,13 +133,14 @@ impl Audit {
         }
         // Until a seal follows a rollback, only the order shows what has been undone.
         let (votes, handovers) = read_votes(folder)?;
-        let order = handovers.into_iter().rfind(|anchor| anchor.body.is_order()).map(|it| it.body);
+        let anchors = Vec::from_iter(handovers.into_iter().map(|anchor| anchor.body));
+        let order = anchors.iter().rfind(|it| it.is_order());
         let era = votes.as_ref().and_then(|file| file.newest()).map_or(0, |newest| newest.body.id.era);
         (era <= order.as_ref().map_or(0, |it| it.id.era)).then_some(()).ok_or(AuditError::LacksOrder)?;
         let undone = order.filter(|it| it.rollback > tip.eras.rollback && tip.has_behind_it(it.floor.rank));
         let is_left = |seal: &&Seal| undone.as_ref().is_some_and(|it| seal.epoch <= it.floor.rank.epoch);
         let tip = newest_first.iter().copied().filter(is_left).find(|it| tip.has_behind_it(it.rank())).unwrap_or(&tip);
-        let (entries, gaps) = place(tip, &newest_first, &seals)?;
+        let (entries, gaps) = place(tip, &newest_first, &seals, &Floors::new(&newest_first, &anchors))?;
         Ok(Self { charter, entries, gaps, torn_bytes, names: names_in(folder) })
     }
 
@@ -143,6 +153,11 @@ impl Audit {
     pub fn epochs_seen_and_closed(&self) -> (u64, u64) {
         let seen = self.kept().filter(|entry| entry.seal.update.is_some()).count();
         (seen as u64, self.kept().last().map_or(0, |tip| tip.seal.closed))
+    }
+
+    /// How many updates it has the seals of, and cannot place.
+    pub fn epochs_unknown(&self) -> u64 {
+        self.entries.iter().filter(|it| it.standing == Standing::Unknown && it.seal.update.is_some()).count() as u64
     }
 
     /// How many samples each peer contributed to the kept seals. What was closed in the gaps is not in this.
@@ -163,11 +178,12 @@ pub fn names_in(folder: &Path) -> BTreeMap<PeerKey, Name> {
     names
 }
 
-/// Walks back from `tip`: by hash where the parent is there, and by lineage across a gap.
+/// Walks back from `tip`: by hash where the parent is there, and across a gap by lineage, or else by the floors.
 fn place(
     tip: &Seal,
     newest_first: &[&Seal],
     seals: &HashMap<Hash, Seal>,
+    floors: &Floors,
 ) -> Result<(Vec<Entry>, Vec<Gap>), AuditError> {
     let (mut entries, mut gaps, mut child) = (Vec::new(), Vec::new(), tip);
     for &seal in newest_first {
@@ -179,7 +195,10 @@ fn place(
             Standing::Kept
         } else if seal.epoch >= child.epoch || seals.contains_key(&child.parent) {
             Standing::Abandoned
-        } else if seal.epoch == Epoch(0) || child.descends_from(seal.rank()) {
+        } else if seal.epoch == Epoch(0)
+            || child.descends_from(seal.rank())
+            || !child.lineage.reaches_back_to(seal.epoch) && floors.link(seal, child)
+        {
             let closed = child.closed.checked_sub(seal.closed + u64::from(child.update.is_some()));
             let closed = closed.filter(|_| seal.epoch.next() < child.epoch).ok_or(AuditError::Unlinked(child.epoch))?;
             gaps.push(Gap { after: seal.epoch, before: child.epoch, closed });

@@ -79,9 +79,13 @@ pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCha
 }
 
 fn uninvited(folder: &Path) -> JoinError {
-    match folder.join(KEY_FILE).exists() {
-        true => JoinError::OrganisersFolder(folder.into()),
-        false => JoinError::NoInvitation(folder.into()),
+    JoinError::if_organisers(folder).unwrap_or_else(|| JoinError::NoInvitation(folder.into()))
+}
+
+impl JoinError {
+    /// What to say of a `folder` that has turned out to be no peer's, if it is the organiser's.
+    pub fn if_organisers(folder: &Path) -> Option<Self> {
+        folder.join(KEY_FILE).exists().then(|| Self::OrganisersFolder(folder.into()))
     }
 }
 

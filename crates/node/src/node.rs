@@ -39,7 +39,8 @@ impl Node {
     pub fn charter(config: &mut Config) -> Result<Arc<Charter>, StartError> {
         let fetch = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let (_, signed) = runtime.map_err(StartError::Threads)?.block_on(join::papers(config))?;
+            let (invitation, signed) = runtime.map_err(StartError::Threads)?.block_on(join::papers(config))?;
+            crate::disk::refuse_anothers(&config.folder, &invitation)?;
             Ok(config.charter.insert(signed).charter().clone())
         };
         // The caller's own thread may be inside another runtime.

@@ -8,7 +8,7 @@ use std::{fs, io, thread};
 
 use swarmstep_node::disk::{FolderError, read_charter};
 use swarmstep_node::status::Phase;
-use swarmstep_node::{Handle, Status};
+use swarmstep_node::{Handle, JoinError, Status};
 
 use crate::server::Server;
 use crate::stderr::AboveBar;
@@ -71,11 +71,14 @@ pub enum NoPeer {
     Empty(PathBuf),
     #[error(transparent)]
     Refused(FolderError),
+    #[error(transparent)]
+    Misnamed(JoinError),
 }
 
 /// The status of the peer in `folder`: its own word if it answers, and otherwise what it last wrote down.
 pub fn find(folder: &Path) -> Result<Status, NoPeer> {
-    let why = || read_charter(folder).err().map_or_else(|| NoPeer::Empty(folder.into()), NoPeer::Refused);
+    let empty = || JoinError::if_organisers(folder).map_or_else(|| NoPeer::Empty(folder.into()), NoPeer::Misnamed);
+    let why = || read_charter(folder).err().map_or_else(empty, NoPeer::Refused);
     ask(folder).or_else(|| Status::from_folder(folder)).ok_or_else(why)
 }
 

@@ -10,7 +10,7 @@ use swarmstep_lab::record::{Digest, Entry, History, Name};
 use swarmstep_node::Ed25519Verifier;
 use swarmstep_node::audit::{Audit, Entry as AuditEntry, Standing};
 use swarmstep_node::disk::{SEALS_FILE, read_seals, read_signed_charter};
-use swarmstep_protocol::{Ballot, Body, UncheckedProposal, UncheckedSeal};
+use swarmstep_protocol::{Ballot, Body, Lineage, UncheckedProposal, UncheckedSeal};
 use swarmstep_tensor::Hash;
 
 use crate::play;
@@ -143,6 +143,17 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
 
     fs::write(&path, forge(&[&seals[..2], &seals[3..]].concat())).unwrap();
     assert_eq!(audit_json(&folder)["gaps"], json!([{ "after": 2, "before": 4, "closed": 1 }]));
+
+    // After a gap with more rosters than a lineage remembers, a floor still shows what was kept, unless an order came between.
+    let [floor, fourth, fifth] = [1, 3, 4].map(|at| charter.check(seals[at].clone(), &Ed25519Verifier).unwrap());
+    for (order, standing) in [(0, Standing::Kept), (7, Standing::Unknown)] {
+        let mut body = Body { floor: floor.rank(), ..Body::clone(&fifth) };
+        body.lineage = (0..40).fold(Lineage::default(), |lineage, _| lineage.fork(fifth.round, fourth.rank()));
+        body.eras.order = order;
+        fs::write(&path, forge(&[&seals[..2], &[sign_alone(body)]].concat())).unwrap();
+        let standings = Vec::from_iter(Audit::of(&folder).unwrap().entries.iter().map(|entry| entry.standing));
+        assert_eq!(standings, [standing, standing, Standing::Kept]);
+    }
 
     // It neither repairs a torn log, as a peer would, nor minds that a peer holds the folder.
     let torn = &log[..forge(&seals[..3]).len() + 50];

@@ -18,6 +18,11 @@ pub enum FolderError {
     #[error("{0} is an invitation to another run, whose folder this is: give this run a folder of its own")]
     AnotherRunsInvitation(PathBuf),
     #[error(
+        "{folder} is the folder of \"{name}\", whose credit would pass to this invitation: give each volunteer a folder of \
+         their own, with --dir, or `folder=` in Python"
+    )]
+    AnothersFolder { folder: PathBuf, name: String },
+    #[error(
         "the folder {0} was made by another version of swarmstep, whose files this one cannot read. Nothing in it has \
          been changed: go on with that version, or export the model with it and begin a new run from those weights"
     )]

@@ -8,6 +8,7 @@ use swarmstep_trust::{CharterError, Invitation, Run, SignedCharter};
 use tracing::warn;
 
 use super::addresses::Addresses;
+use super::dossier::Dossier;
 use super::error::FolderError;
 use super::file::{self, CHARTER_FILE};
 use super::first_weights;
@@ -191,6 +192,7 @@ impl Survey {
     /// Makes what is missing, and repairs what a crash left behind.
     pub(crate) fn occupy(self, charter: &SignedCharter, invitation: &Invitation) -> Result<Folder, FolderError> {
         let folder = &self.path;
+        refuse_anothers(folder, invitation)?;
         file::create_folder(folder)?;
         let lock = self.lock.map_or_else(|| lock(folder, true), Ok)?;
         // A new folder had no lock to hold, so another peer may have been here since the survey.
@@ -232,6 +234,18 @@ impl Survey {
             votes,
             found,
         })
+    }
+}
+
+/// Refuses a folder whose key has run under another name. Samples are credited by the key, so they would all pass to this one.
+pub(crate) fn refuse_anothers(folder: &Path, invitation: &Invitation) -> Result<(), FolderError> {
+    let Ok(Some(identity)) = read_identity(folder) else { return Ok(()) };
+    // Its own pass comes first, since the new invitation may have been put in the old one's place.
+    let pass = Dossier::borrowed_from(folder).passes().into_iter().find(|pass| pass.peer == identity.key());
+    let earlier = pass.map(|pass| pass.volunteer).or_else(|| Some(read_invitation(folder).ok()??.volunteer()));
+    match earlier.map(|it| it.name).filter(|name| *name != invitation.volunteer().name) {
+        Some(name) => Err(FolderError::AnothersFolder { folder: folder.into(), name: name.to_string() }),
+        None => Ok(()),
     }
 }
 

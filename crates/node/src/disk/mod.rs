@@ -59,7 +59,7 @@ pub use error::FolderError;
 pub use file::{UNFINISHED, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
-pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation};
+pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation, refuse_anothers};
 pub use folder::{
     IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
     vouch, while_idle,

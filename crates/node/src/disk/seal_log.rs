@@ -19,6 +19,8 @@ pub const SEALS_FILE: &str = "seals.log";
 const OLDER_SEALS_FILE: &str = "older-seals.log";
 /// A folder with a file of this name keeps every seal, however large its log grows.
 const KEEP_ALL_FILE: &str = "keep-all-seals";
+/// Where the last record was to lie that was too long to be known for a torn one without its header.
+const LONG_RECORD_FILE: &str = "long-seal";
 /// Over a thousand seals of a swarm of 800.
 const FULL_BYTES: u64 = 256_000_000;
 const HEADER_BYTES: u64 = 8;
@@ -28,6 +30,8 @@ pub(crate) struct SealLog {
     file: File,
     /// Where the last whole record ends.
     end: u64,
+    /// That record's length, with its header.
+    last_bytes: u64,
     pub(super) full_bytes: u64,
 }
 
@@ -53,7 +57,7 @@ pub fn read_seals(
 
 fn read_log(path: PathBuf) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>>, u64), FolderError> {
     let mut file = File::open(&path).map_err(FolderError::at(&path))?;
-    let (records, torn_bytes) = whole_records(&mut file).map_err(FolderError::at(&path))?;
+    let (records, torn_bytes) = whole_records(&mut file, &path).map_err(FolderError::at(&path))?;
     let seals = records.into_iter().flat_map(move |record| match read_record(&mut file, &record) {
         Ok(Some(seals)) => seals.into_iter().map(Ok).collect(),
         Ok(None) => vec![Err(FolderError::Damaged(path.clone()))],
@@ -68,16 +72,16 @@ impl SealLog {
         let path = folder.join(SEALS_FILE);
         let open = || {
             let mut file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
-            let (records, torn_bytes) = whole_records(&mut file)?;
+            let (records, torn_bytes) = whole_records(&mut file, &path)?;
             let end = records.last().map_or(0, |record| record.end);
             if torn_bytes > 0 {
                 warn!("cutting {torn_bytes} unreadable bytes off the end of {}", path.display());
                 file.set_len(end)?;
             }
-            Ok((file, end))
+            Ok((file, end, last_bytes(&records)))
         };
-        let (file, end) = open().map_err(FolderError::at(&path))?;
-        Ok(Self { path, file, end, full_bytes: FULL_BYTES })
+        let (file, end, last_bytes) = open().map_err(FolderError::at(&path))?;
+        Ok(Self { path, file, end, last_bytes, full_bytes: FULL_BYTES })
     }
 
     /// Puts the log aside and begins a new one. If that fails half way, the next call finishes it.
@@ -85,11 +89,11 @@ impl SealLog {
         if self.path.exists() {
             file::patiently(|| fs::rename(&self.path, self.path.with_file_name(OLDER_SEALS_FILE)))?;
         }
-        (self.file, self.end) = (File::create(&self.path)?, 0);
+        (self.file, self.end, self.last_bytes) = (File::create(&self.path)?, 0, 0);
         file::sync_name(&self.path)
     }
 
-    /// Makes one record of them, with two syncs at most.
+    /// Makes one record of them, with three syncs at most.
     pub(crate) fn append_all(&mut self, seals: impl IntoIterator<Item = UncheckedSeal>) -> Result<(), FolderError> {
         if self.end >= self.full_bytes && !self.path.with_file_name(KEEP_ALL_FILE).exists() {
             self.turn_over().map_err(FolderError::at(&self.path))?;
@@ -106,6 +110,10 @@ impl SealLog {
         let record = [&len.to_le_bytes()[..], &(!len).to_le_bytes(), &body].concat();
         // Without its header, so long a torn record would be taken for damage.
         let (header, rest) = record.split_at(if seals.len() > 1 { HEADER_BYTES as usize } else { 0 });
+        if header.is_empty() && record.len() as u64 > likely_bytes(self.last_bytes) {
+            let place = (self.end, self.end + record.len() as u64);
+            file::write(&self.path.with_file_name(LONG_RECORD_FILE), &file::checksummed(&place))?;
+        }
         let written = self.file.seek(SeekFrom::Start(self.end)).and_then(|_| {
             [header, rest].into_iter().filter(|it| !it.is_empty()).try_for_each(|bytes| {
                 self.file.write_all(bytes)?;
@@ -113,7 +121,7 @@ impl SealLog {
             })
         });
         match written {
-            Ok(()) => self.end += record.len() as u64,
+            Ok(()) => (self.end, self.last_bytes) = (self.end + record.len() as u64, record.len() as u64),
             Err(_) => _ = self.file.set_len(self.end),
         }
         written.map_err(FolderError::at(&self.path))
@@ -122,12 +130,15 @@ impl SealLog {
 
 /// Where the records' bodies lie, and the length of a torn last one. Only the last is read, as only it can be torn,
 /// so a long log opens quickly. A stretch without a sound header is given as a record, which will not verify.
-fn whole_records(file: &mut File) -> io::Result<(Vec<Range<u64>>, u64)> {
+fn whole_records(file: &mut File, path: &Path) -> io::Result<(Vec<Range<u64>>, u64)> {
     let file_bytes = file.metadata()?.len();
     let (mut records, mut end) = (Vec::new(), 0);
     while let Some(record) = next_record(file, end..file_bytes)? {
         let header_at = record.start - HEADER_BYTES;
-        records.extend((header_at > end).then_some(end..header_at));
+        // Earlier releases appended behind the zeros that a power cut had left of a long record.
+        if header_at > end && !is_zeros(file, end..header_at)? {
+            records.push(end..header_at);
+        }
         end = record.end;
         records.push(record);
     }
@@ -136,7 +147,12 @@ fn whole_records(file: &mut File) -> io::Result<(Vec<Range<u64>>, u64)> {
         _ => None,
     };
     let tail = records.last().map_or(0, |record| record.end)..file_bytes;
-    let last_bytes = records.last().map_or(0, |record| HEADER_BYTES + record.end - record.start);
+    let is_long_record = || {
+        let place = file::read(&path.with_file_name(LONG_RECORD_FILE)).ok().flatten();
+        place
+            .and_then(|bytes| file::verified(&bytes))
+            .is_some_and(|(start, end): (u64, u64)| start == tail.start && end >= tail.end)
+    };
     // Each record is synced before the next is begun, so a write tears one at most.
     let is_torn = match (unsound, promised_end(file, &tail)?) {
         // Behind an unsound one it is damage, or each start would cut one more off.
@@ -145,14 +161,29 @@ fn whole_records(file: &mut File) -> io::Result<(Vec<Range<u64>>, u64)> {
             _ => record.end == file_bytes,
         },
         (None, Some(end)) => end >= file_bytes,
-        // Its length is lost, but a seal is about as long as the one before it.
-        (None, None) => tail.end - tail.start <= HEADER_BYTES.max(last_bytes + last_bytes / 2),
+        // Its header is lost, and its length with that.
+        (None, None) => tail.end - tail.start <= likely_bytes(last_bytes(&records)) || is_long_record(),
     };
     if is_torn {
         return Ok((records, tail.end - tail.start));
     }
     records.push(tail);
     Ok((records, 0))
+}
+
+fn last_bytes(records: &[Range<u64>]) -> u64 {
+    records.last().map_or(0, |record| HEADER_BYTES + record.end - record.start)
+}
+
+/// The most that a record usually takes, after one of `last_bytes`. A seal is about as long as the one before it.
+fn likely_bytes(last_bytes: u64) -> u64 {
+    HEADER_BYTES.max(last_bytes + last_bytes / 2)
+}
+
+fn is_zeros(file: &mut File, within: Range<u64>) -> io::Result<bool> {
+    file.seek(SeekFrom::Start(within.start))?;
+    let mut bytes = BufReader::new(file.take(within.end - within.start)).bytes();
+    bytes.try_fold(true, |are_zeros, byte| Ok(byte? == 0 && are_zeros))
 }
 
 /// Where the record ends that begins `within` these bytes, if its header is sound.

@@ -150,6 +150,43 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
 }
 
 #[test]
+fn so_it_does_after_a_tear_in_a_seal_that_is_much_longer_than_the_last() {
+    for filler in [0, 0xAA] {
+        let home = tempdir().unwrap();
+        let path = home.path().join(SEALS_FILE);
+        let append = |seal| open(home.path()).unwrap().seals.unwrap().append_all([seal]).unwrap();
+        for ballot in 1..=2 {
+            let whole = fs::read(&path).map_or(0, |bytes| bytes.len());
+            let genesis = Seal::genesis(&charter("ours"));
+            let body = swarmstep_protocol::Body {
+                bases: vec![genesis.hash(); 100],
+                ..swarmstep_protocol::Body::clone(&genesis)
+            };
+            append(UncheckedSeal { proposal: swarmstep_protocol::UncheckedProposal::new(body), ..seal_in(9) });
+            edit(&path, |bytes| bytes[whole..].fill(filler));
+            append(seal_in(ballot));
+        }
+        assert_eq!(logged(home.path()), [Some(1), Some(2)]);
+        // An earlier release would have left the zeros there.
+        edit(&path, |bytes| drop(bytes.splice(bytes.len() / 2..bytes.len() / 2, [0; 3000])));
+        assert_eq!(logged(home.path()), [Some(1), Some(2)]);
+    }
+}
+
+#[test]
+fn a_folder_serves_one_volunteer_for_good_whatever_their_invitation() {
+    let (home, organiser) = (tempdir().unwrap(), organiser("ours"));
+    let occupy_as = |name: &str, serial| {
+        survey(home.path(), "ours")?
+            .occupy(organiser.charter(), &organiser.invite(&name.parse().unwrap(), serial))
+            .map(drop)
+    };
+    occupy_as("ada", 0).unwrap();
+    assert!(matches!(occupy_as("carl", 0), Err(FolderError::AnothersFolder { .. })));
+    occupy_as("ada", 1).unwrap();
+}
+
+#[test]
 fn so_it_does_after_a_tear_in_seals_that_were_written_together() {
     let home = tempdir().unwrap();
     let path = home.path().join(SEALS_FILE);
