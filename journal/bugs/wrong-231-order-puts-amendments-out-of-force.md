@@ -13,6 +13,7 @@ The list was delivered, but waited for epoch 87 again. The order knew only the e
 ## Fix
 
 `amend` notes each anchored seal's list and epoch in `amendments-confirmed`. An order's `reached` is at least that epoch.
+That alone did nothing, since only peers' marks made a run skip. A proposer now also skips to any amendment that the order had reached.
 
 ## Tests
 

@@ -146,8 +146,9 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
 
     // After a gap with more rosters than a lineage remembers, a floor still shows what was kept, unless an order came between.
     let [floor, fourth, fifth] = [1, 3, 4].map(|at| charter.check(seals[at].clone(), &Ed25519Verifier).unwrap());
-    for (order, standing) in [(0, Standing::Kept), (7, Standing::Unknown)] {
-        let mut body = Body { floor: floor.rank(), ..Body::clone(&fifth) };
+    let elsewhere = swarmstep_protocol::Rank { branch: fifth.round, ..fourth.rank() };
+    for (floor, order, standing) in [(floor.rank(), 0, Standing::Kept), (elsewhere, 7, Standing::Unknown)] {
+        let mut body = Body { floor, ..Body::clone(&fifth) };
         body.lineage = (0..40).fold(Lineage::default(), |lineage, _| lineage.fork(fifth.round, fourth.rank()));
         body.eras.order = order;
         fs::write(&path, forge(&[&seals[..2], &[sign_alone(body)]].concat())).unwrap();

@@ -102,7 +102,6 @@ fn an_offline_key_pauses_a_run_and_signs_nothing_stale_or_forged() {
 fn a_follower_goes_on_past_the_checkpoint_at_which_a_resumed_run_had_ended() {
     let (run, helpers, trainer, steps) = swarm("");
     name_in_office(&run, &helpers[0]);
-    run.succeed("amend --dir office --checkpoint-every 100 --yes");
     trainer.until(|seal| seal.closed == steps + 1);
     run.succeed("amend --dir office --end --yes");
     run.wait_until_saved("ada", steps + 1);

@@ -46,10 +46,19 @@ pub(crate) fn skip_to(cx: &Context, leader: &RoundLeader, parent: &Seal) -> Opti
         Some(_) if held_back && mark > parent.epoch.next() && leader.age(cx) < YOUNG => Some(mark),
         None if spent => Some(parent.epoch.next()),
         _ => must_amend(cx, leader, parent).then(|| {
+            let mark = overdue_by_order(cx, parent).map_or(mark, |from| mark.max(Epoch(from.0 - 1)));
             let resumed = parent.course().resumes_at(&cx.charter).map_or(mark, |from| Epoch(from.0 - 1));
             resumed.min(anchor.skip_limit(parent)).max(parent.epoch.next())
         }),
     }
+}
+
+/// The epoch of an amendment that had begun before the last order, if this history has yet to get there. So it is if the peers
+/// who are left had all missed those epochs.
+fn overdue_by_order(cx: &Context, parent: &Seal) -> Option<Epoch> {
+    let order = Some(&cx.anchors.first_anchor().body).filter(|it| it.is_order())?;
+    let epochs = cx.anchors.amendments().list().iter().map(|amendment| amendment.from);
+    epochs.filter(|&from| parent.epoch.next() < from && from <= order.reached.next()).max()
 }
 
 /// Whether amendments cannot wait for the seal of this round's update: they are meant for that update, or it is not coming soon.
@@ -62,7 +71,7 @@ fn must_amend(cx: &Context, leader: &RoundLeader, parent: &Seal) -> bool {
     let is_idle = sealed.halt().is_some() || is_far || leader.lacks_forecast_for(cx) > DISTANT;
     let is_due =
         in_force(&due) != in_force(sealed) || is_idle && due != *sealed || sealed.resumes_at(&cx.charter).is_some();
-    is_due && leader.may_skip_by_choice(cx)
+    (is_due || overdue_by_order(cx, parent).is_some()) && leader.may_skip_by_choice(cx)
 }
 
 /// Whether a round that works may be begun again at all, after so many `restarts` of this epoch that have cost uploads. Every
