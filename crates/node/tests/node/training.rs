@@ -92,7 +92,7 @@ fn a_peer_that_returns_with_damaged_states_catches_up_from_the_others() {
     }
     peers[0].until(|seal| contributors(seal) == 2);
     // It is given no address, so it must remember where the swarm was.
-    peers.push(Volunteer::start(config(&folder)));
+    peers.push(Volunteer::start(Config { invitation: None, ..config(&folder) }));
     agree(&mut peers);
     peers.into_iter().for_each(Volunteer::leave);
 }
@@ -109,7 +109,7 @@ fn peers_with_room_for_one_state_step_it_in_place_and_one_that_was_away_catches_
     // For longer than anyone keeps the updates.
     let left_at = peers[0].until(|seal| contributors(seal) == 2).0.closed;
     peers[0].until(|seal| seal.closed >= left_at + 12);
-    peers.push(start(config(&home.path().join("2"))));
+    peers.push(start(Config { invitation: None, ..config(&home.path().join("2")) }));
     agree(&mut peers);
     peers.into_iter().for_each(Volunteer::leave);
 }
