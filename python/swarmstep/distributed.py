@@ -94,8 +94,6 @@ class DistributedOptimizer(Optimizer):
     Each rank gets rows of its own. The invitation and the settings are rank 0's.
     """
 
-    _has_drawn = False
-
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not (dist.is_available() and dist.is_initialized()):
             raise SwarmstepError("call torch.distributed.init_process_group() first, or use swarmstep.Optimizer")
@@ -108,6 +106,11 @@ class DistributedOptimizer(Optimizer):
     def saved(self) -> int | None:
         """As of the last step, and the same on every rank, so that a loop may end on it."""
         return cast(DistributedOptimizer, self._unwrapped())._saved
+
+    def close(self) -> None:
+        """Leaves as `Optimizer.close` does. A wrapper that is made from now on averages as usual."""
+        cast(UnmixedRanks, self._ranks).close()
+        super().close()
 
     def _on_peer(self, work: Callable[[], _Result]) -> _Result:
         """Runs on rank 0. Every rank gets the result, or raises the exception."""
@@ -140,10 +143,8 @@ class DistributedOptimizer(Optimizer):
         return super()._use_rows(data) if self._is_peer else cast(RowCheck, self._node)
 
     def _draw(self, count: int) -> Batch:
-        # A framework wraps the model once it has the optimizer, and before it reads a batch.
-        if not self._has_drawn:
-            cast(UnmixedRanks, self._ranks).unmix()
-        self._has_drawn = True
+        # A framework may shard the model once it has the optimizer, and before it reads a batch.
+        cast(UnmixedRanks, self._ranks).check_layers()
         counts, draw = self._gather(count), super()._draw
         return self._on_peer(lambda: list(map(draw, counts)))[dist.get_rank()]
 

@@ -9,6 +9,7 @@ import gc
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
+from types import MethodType
 from typing import Any, NoReturn
 
 import torch
@@ -20,8 +21,6 @@ from .errors import ModelMismatchError
 
 PATIENCE_S = 5.0
 """How long a rank waits to hear from others that have just taken part in a collective call with it."""
-
-_unmixed: "weakref.WeakSet[nn.Module]" = weakref.WeakSet()
 
 
 def refuse_shards(model: nn.Module) -> None:
@@ -153,32 +152,57 @@ class UnmixedRanks(Ranks):
     """Ranks that are one peer. Their optimizer adds the gradients up, so `DistributedDataParallel` must not."""
 
     def __init__(self, model: nn.Module) -> None:
-        self._model, self._has_stepped, self._was_mixed = model, False, False
-        self.unmix()
+        self._model, self._has_stepped = model, False
+        self.check_layers()
+        for wrapper in _wrappers_of(model):
+            _unmix(wrapper)
 
-    def unmix(self) -> bool:
-        """Stops the averaging in any new wrapper of the model, and says whether there was one."""
-        # Some builds of PyTorch have no `distributed`.
-        from torch.distributed.algorithms.ddp_comm_hooks.debugging_hooks import noop_hook
+        def on_new_child(parent: nn.Module, _name: str, child: nn.Module | None) -> None:
+            is_wrapper = isinstance(parent, nn.parallel.DistributedDataParallel)
+            if is_wrapper and child is not None and not set(model.parameters()).isdisjoint(child.parameters()):
+                _unmix(parent)
 
+        # A framework wraps the model once it has the optimizer, and again for each stage of the training.
+        hook = nn.modules.module.register_module_module_registration_hook(on_new_child)
+        self.close = weakref.finalize(self, hook.remove)
+
+    def check_layers(self) -> None:
+        """Until the first step, raises if the model's own layers need the other ranks."""
+        if self._has_stepped:
+            return
         refuse_shards(self._model)
         if any(isinstance(it, nn.SyncBatchNorm) for it in self._model.modules()):
             raise ModelMismatchError("SyncBatchNorm mixes batches between ranks: use BatchNorm, which the run averages")
-        wrappers = [it for it in _wrappers_of(self._model) if it not in _unmixed]
-        for wrapper in wrappers:
-            wrapper.register_comm_hook(None, noop_hook)
-            wrapper.broadcast_buffers = False
-            _unmixed.add(wrapper)
-        return bool(wrappers)
 
     def check(self) -> None:
-        self._was_mixed, self._has_stepped = not self._has_stepped and self.unmix(), True
+        self.check_layers()
+        self._has_stepped = True
 
     def may_stand_for_others(self) -> bool:
         return False
 
     def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
-        return self._was_mixed
+        return False
+
+
+def _unmix(wrapper: nn.Module) -> None:
+    """All of a wrapper's collective calls start from these two methods. A rank that skips a batch would miss them."""
+    vars(wrapper).update({it.__name__: MethodType(it, wrapper) for it in (_pre_forward, _post_forward)})
+
+
+def _pre_forward(wrapper: Any, /, *inputs: Any, **keywords: Any) -> tuple[Any, Any]:
+    if wrapper.mixed_precision is not None or wrapper._delay_all_reduce_params or wrapper._use_python_reducer:
+        raise ModelMismatchError(
+            "with its own mixed precision, delayed all-reduce or Python reducer, DistributedDataParallel cannot be "
+            "kept from mixing the ranks' gradients: leave that option out, or the whole wrapper"
+        )
+    if wrapper.device_ids:
+        (inputs,), (keywords,) = wrapper.to_kwargs(inputs, keywords, wrapper.device_ids[0])
+    return inputs, keywords
+
+
+def _post_forward(_wrapper: nn.Module, output: object) -> object:
+    return output
 
 
 def _wrappers_of(model: nn.Module) -> list[Any]:

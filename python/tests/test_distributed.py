@@ -42,6 +42,36 @@ def with_a_skip_in_mid_step(job):
     return accelerator.swarm
 
 
+def with_new_wrappers(job):
+    """Each wrapper has collective calls of its own, which rank 1 would miss by leaving out its first batch."""
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)))
+    for options in ({}, {"find_unused_parameters": True}, {"static_graph": True}):
+        model = torch.nn.parallel.DistributedDataParallel(job.model, **options)
+        for number in range(8):
+            batch = next(batches)
+            if (dist.get_rank(), number) == (1, 0):
+                optimizer.skip()
+            else:
+                (loss := model(**batch).loss).backward()
+                optimizer.step(loss=loss)
+    return optimizer
+
+
+def with_two_fits(job):
+    class Module(test_frameworks.Module):
+        def validation_step(self, batch):
+            self.log("rows", float(len(batch["labels"])), reduce_fx="sum", sync_dist=True)
+
+    quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+    trainer = test_frameworks.LightningTrainer(accelerator="cpu", devices=2, peer=job.peer, **quiet)
+    module = Module(job)
+    for trainer.fit_loop.max_epochs in (1, 2):
+        trainer.fit(module, job.loader(), DataLoader(DATA[:16], BATCH))
+    assert trainer.callback_metrics["rows"] == 16
+    return trainer.swarm
+
+
 def until_the_end(job):
     optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
     for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)):
@@ -61,7 +91,16 @@ def start(office, monkeypatch, loop):
 
 
 @pytest.mark.parametrize(
-    "loop", ["with_a_plain_loop", "with_trainer", "with_accelerate", "with_lightning", "with_a_skip_in_mid_step"]
+    "loop",
+    [
+        "with_a_plain_loop",
+        "with_trainer",
+        "with_accelerate",
+        "with_lightning",
+        "with_a_skip_in_mid_step",
+        "with_new_wrappers",
+        "with_two_fits",
+    ],
 )
 def test_both_ranks_batches_count_by_their_tokens_and_both_get_the_runs_parameters(office, monkeypatch, loop):
     original = begin(office)

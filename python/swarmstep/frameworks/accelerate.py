@@ -2,7 +2,7 @@
 
 import copy
 import functools
-from collections.abc import Sized
+from collections.abc import Callable, Iterator, Sized
 from typing import Any
 
 import accelerate  # type: ignore[import-untyped]
@@ -11,7 +11,28 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from ..member import Invitation, Settings
-from .driven import DrivenOptimizer, Joiner, Loader, RunsSchedule, plain_batch_size
+from .driven import DrivenOptimizer, Joiner, RunsSchedule
+from .loaders import Loader, plain_pass
+
+_IN_ONE_CALL = "give prepare() one model, its optimizer and the training loader, all in one call"
+
+
+class PreparedLoader(Loader):
+    """Does what accelerate's own does for the user: tells the data set of each pass, and moves the batches."""
+
+    iteration = 0
+    prepare: Callable[[Any], Any] | None = None
+
+    def set_epoch(self, epoch: int) -> None:
+        self.iteration = epoch
+        if hasattr(self.dataset, "set_epoch"):
+            self.dataset.set_epoch(epoch)
+
+    def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
+        self.set_epoch(self.iteration)
+        for batch in super().__iter__():
+            yield batch if self.prepare is None else self.prepare(batch)
+        self.iteration += 1
 
 
 class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
@@ -42,19 +63,23 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         ours = list(objects)
         if optimizers:
             if len(optimizers) > 1 or len(models) != 1 or not loaders:
-                raise TypeError("give prepare() one model, its optimizer and the training loader, all in one call")
-            batch_size = plain_batch_size(theirs := objects[loaders[0]])
+                raise TypeError(_IN_ONE_CALL)
+            size = plain_pass(theirs := objects[loaders[0]], self.num_processes, self.split_batches)
             swarm = self._joiner.join(objects[models[0]], self.num_processes)
+            swarm.take_place_of(objects[optimizers[0]])
             swarm.is_mid_step = lambda: self.num_processes > 1 and not self.sync_gradients
             ours[optimizers[0]] = swarm
-            ours[loaders[0]] = Loader(
-                swarm, theirs, batch_size, self.gradient_accumulation_steps, self._rows, self.num_processes
-            )
+            ours[loaders[0]] = PreparedLoader(swarm, theirs, size, self.gradient_accumulation_steps, self._rows)
         return super().prepare(*ours, device_placement=device_placement)
+
+    def prepare_optimizer(self, optimizer: Any, device_placement: bool | None = None) -> Any:
+        if not isinstance(getattr(optimizer, "optimizer", optimizer), DrivenOptimizer):
+            raise TypeError(_IN_ONE_CALL)
+        return super().prepare_optimizer(optimizer, device_placement)
 
     def prepare_data_loader(self, data_loader: Any, device_placement: bool | None = None, **keywords: Any) -> Any:
         """accelerate's own wrapper would fetch a batch ahead, which costs the last steps of each pass."""
-        if not isinstance(data_loader, Loader):
+        if not isinstance(data_loader, PreparedLoader):
             return super().prepare_data_loader(data_loader, device_placement, **keywords)
         if self.device_placement if device_placement is None else device_placement:
             send = accelerate.utils.send_to_device

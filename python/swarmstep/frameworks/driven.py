@@ -1,23 +1,17 @@
 """An `Optimizer` for a loop that is a framework's, and so says nothing to `step()` of its batches or its loss."""
 
-from collections.abc import Callable, Iterator, Sized
+from collections.abc import Callable
 from dataclasses import dataclass, field
-from itertools import islice
-from typing import Any
+from typing import Any, SupportsFloat
 
 import torch
 from torch import nn
-from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSampler, SequentialSampler
 
+from .. import _core
 from ..distributed import DistributedOptimizer
-from ..errors import DataSetError
+from ..errors import ModelMismatchError
 from ..member import Invitation, Settings, checked_weight
 from ..optimizer import Optimizer
-
-_LOADERS_SETTINGS = (
-    "num_workers collate_fn pin_memory timeout worker_init_fn multiprocessing_context prefetch_factor generator "
-    "persistent_workers"
-)
 
 
 class DrivenOptimizer(Optimizer):
@@ -31,6 +25,64 @@ class DrivenOptimizer(Optimizer):
     """Whether other ranks are still accumulating, so that this one must not end the turn."""
     last_rate = 0.0
     """The first group's learning rate in the epoch that the last batch counted toward."""
+    _has_checkpoint = False
+
+    @property
+    def epoch(self) -> int:
+        self._refuse_checkpoint()
+        return super().epoch
+
+    @property
+    def state_hash(self) -> str:
+        self._refuse_checkpoint()
+        return super().state_hash
+
+    def report_held_out_loss(self, loss: SupportsFloat) -> None:
+        self._refuse_checkpoint()
+        super().report_held_out_loss(loss)
+
+    def note_checkpoint(self) -> None:
+        """A framework has loaded a checkpoint that the user wants to keep in the model."""
+        self._has_checkpoint = self._sums.finds_edits(insists=True)
+
+    def _refuse_checkpoint(self) -> None:
+        if self._has_checkpoint:
+            raise ModelMismatchError(
+                "load_best_model_at_end has put an older checkpoint in the model, so it is not the swarm's state: save "
+                "it, and then call swarm.restore()"
+            )
+
+    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
+        super()._load(parameters, fixed)
+        self._has_checkpoint = False
+
+    def take_place_of(self, theirs: Any) -> None:
+        """Raises unless the user's optimizer would have trained what the run does. It may then take no step."""
+        # accelerate's wrapper.
+        while hasattr(theirs, "optimizer"):
+            theirs = theirs.optimizer
+        if theirs is None or isinstance(theirs, Optimizer) or not (listed := _parameters_of(theirs)):
+            return
+        names = {parameter: name for name, parameter in self._model.named_parameters()}
+        if extra := [it for it in listed if it.requires_grad and it not in names]:
+            raise ModelMismatchError(
+                f"the optimizer has a parameter of shape {list(extra[0].shape)} that is not the model's, and the run "
+                "would never train it: make it a part of the model, here and in the organiser's save_weights"
+            )
+        if missing := sorted(names[it] for it in _parameters_of(self) - listed):
+            raise ModelMismatchError(
+                f"the run trains {missing[0]}, and the optimizer leaves it out: give the optimizer all of the model's "
+                "parameters. To keep some as they are, the organiser must freeze them before save_weights"
+            )
+        if hasattr(theirs, "_optimizer_step_pre_hooks"):
+            theirs.register_step_pre_hook(self._refuse_their_step)
+
+    def _refuse_their_step(self, *_: object) -> None:
+        if self._node.is_open():
+            raise ModelMismatchError(
+                "the run's optimizer has taken this one's place, which would train alone: use the one that the "
+                "framework gives you, as in `model, optimizer, loader = accelerator.prepare(model, optimizer, loader)`"
+            )
 
     def weigh(self, count: torch.Tensor | float) -> None:
         """Takes the place of `step(weight=...)`: says how many things this batch's loss is the mean of."""
@@ -97,6 +149,10 @@ class DrivenOptimizer(Optimizer):
         self._given, self._backwards = 0, ()
 
 
+def _parameters_of(optimizer: torch.optim.Optimizer) -> set[nn.Parameter]:
+    return {parameter for group in optimizer.param_groups for parameter in group["params"]}
+
+
 class _DrivenRank(DrivenOptimizer, DistributedOptimizer):
     """The same, in a job of several processes."""
 
@@ -124,47 +180,6 @@ class Joiner:
         kind = DrivenOptimizer if processes == 1 else _DrivenRank
         self._joined = model, kind(model, self.invitation, **self.settings or {})
         return self.optimizer
-
-
-class Loader(DataLoader[Any]):
-    """Like the user's own, but of rows that no other peer is using. A pass is as long, rounded up to whole steps."""
-
-    def __init__(
-        self,
-        optimizer: DrivenOptimizer,
-        like: DataLoader[Any],
-        batch_size: int,
-        accumulation: int,
-        rows: Sized | None,
-        ranks: int = 1,
-    ) -> None:
-        """A pass of `like` is shared among so many `ranks`."""
-        if isinstance(like.dataset, IterableDataset):
-            raise DataSetError("a stream's rows cannot be shared out: use a data set with a length, or a plain loop")
-        self._optimizer, self.length = optimizer, -(-len(like) // (accumulation * ranks)) * accumulation
-        self.prepare: Callable[[Any], Any] | None = None
-        sampler = optimizer.sampler(like.dataset if rows is None else rows, batch_size, batches=self.length)  # type: ignore[arg-type]
-        settings = {name: getattr(like, name) for name in _LOADERS_SETTINGS.split()}
-        super().__init__(like.dataset, batch_sampler=sampler, **settings)
-
-    def __len__(self) -> int:
-        return self.length
-
-    def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
-        self._optimizer._forget_batches()
-        for batch in islice(super().__iter__(), self.length):
-            self._optimizer._note_batch()
-            yield batch if self.prepare is None else self.prepare(batch)
-
-
-def plain_batch_size(loader: object) -> int:
-    """Raises unless the loader takes all rows alike. Another sampler may be what keeps the held-out rows out."""
-    if not isinstance(loader, DataLoader):
-        raise DataSetError(f"the training data must be one DataLoader, and is a {type(loader).__name__}")
-    is_plain = type(loader.batch_sampler) is BatchSampler and type(loader.sampler) in (RandomSampler, SequentialSampler)
-    if loader.batch_size is None or not (is_plain or isinstance(loader.dataset, IterableDataset)):
-        raise DataSetError("the swarm chooses the rows, so give the DataLoader a batch_size and no sampler of its own")
-    return loader.batch_size
 
 
 class RunsSchedule(torch.optim.lr_scheduler.LRScheduler):

@@ -1,5 +1,6 @@
 """Lightning's `Trainer`, as a peer of a run."""
 
+import functools
 from collections.abc import Sized
 from typing import Any
 
@@ -7,7 +8,8 @@ import lightning
 import torch
 
 from ..member import Invitation, Settings
-from .driven import DrivenOptimizer, Joiner, Loader, RunsSchedule, plain_batch_size
+from .driven import DrivenOptimizer, Joiner, RunsSchedule
+from .loaders import Loader, plain_pass
 
 
 class Trainer(lightning.Trainer):
@@ -25,8 +27,6 @@ class Trainer(lightning.Trainer):
     ) -> None:
         self._joiner = Joiner(invitation, peer)
         theirs = [callbacks] if isinstance(callbacks, lightning.Callback) else callbacks or []
-        # The swarm gives each rank its rows.
-        keywords["use_distributed_sampler"] = False
         super().__init__(callbacks=[_Peer(self._joiner, rows, until_epoch), *theirs], **keywords)
 
     @property
@@ -41,16 +41,31 @@ class _Peer(lightning.Callback):
     def __init__(self, joiner: Joiner, rows: Sized | None, until_epoch: int | None) -> None:
         self._joiner, self._rows, self._until_epoch = joiner, rows, until_epoch
 
+    def setup(self, trainer: Any, *_: Any, **__: Any) -> None:
+        """Until a `fit` has joined, whatever asks for the loader gets the user's own."""
+        vars(trainer.fit_loop._data_source).pop("dataloader", None)
+
     def on_fit_start(self, trainer: Any, pl_module: lightning.LightningModule) -> None:
         """The module is on its device by now, and has any checkpoint's weights."""
         if not pl_module.automatic_optimization:
             raise TypeError("a run has one optimizer and one loss, so the module must use automatic optimization")
+        self._joiner.join(pl_module, trainer.world_size)
+        self._use_runs_optimizer(trainer)
+        trainer.fit_loop._data_source.dataloader = functools.partial(self._make_loader, trainer)
+        # Lightning may have the user's loader already, as after `estimated_stepping_batches`.
+        trainer.fit_loop._combined_loader = None
+        connector = trainer._data_connector
+        connector._requires_distributed_sampler = functools.partial(_requires_distributed_sampler, connector)
+
+    def _make_loader(self, trainer: Any) -> Loader:
         source = trainer.fit_loop._data_source
-        batch_size = plain_batch_size(theirs := source.dataloader())
-        swarm = self._joiner.join(pl_module, trainer.world_size)
-        source.instance = Loader(
-            swarm, theirs, batch_size, trainer.accumulate_grad_batches, self._rows, trainer.world_size
-        )
+        size = plain_pass(theirs := type(source).dataloader(source), trainer.world_size)
+        return Loader(self._joiner.optimizer, theirs, size, trainer.accumulate_grad_batches, self._rows)
+
+    def _use_runs_optimizer(self, trainer: Any) -> None:
+        swarm = self._joiner.optimizer
+        for theirs in trainer.optimizers:
+            swarm.take_place_of(theirs)
         trainer.optimizers = [swarm]
         for config in trainer.lr_scheduler_configs:
             config.scheduler, config.reduce_on_plateau = RunsSchedule(swarm), False
@@ -58,6 +73,14 @@ class _Peer(lightning.Callback):
             # It would have no effect, and in mixed precision Lightning would refuse it.
             swarm._exemption.tell_of(trainer.gradient_clip_val, is_norm=trainer.gradient_clip_algorithm != "value")
             trainer.gradient_clip_val = None
+
+    def on_train_start(self, trainer: Any, *_: Any, **__: Any) -> None:
+        self._stop_if_done(trainer)
+
+    def on_train_batch_start(self, trainer: Any, *_: Any, **__: Any) -> None:
+        """A callback may have had the module's optimizer made again."""
+        if trainer.optimizers != [self._joiner.optimizer]:
+            self._use_runs_optimizer(trainer)
 
     def on_before_backward(self, trainer: Any, pl_module: lightning.LightningModule, loss: torch.Tensor) -> None:
         scale = getattr(trainer.scaler, "_scale", None)
@@ -69,5 +92,15 @@ class _Peer(lightning.Callback):
         self._joiner.optimizer.skip_unless_complete()
 
     def on_train_batch_end(self, trainer: Any, *_: Any, **__: Any) -> None:
+        self._stop_if_done(trainer)
+
+    def _stop_if_done(self, trainer: Any) -> None:
         if self._joiner.optimizer.is_done(self._until_epoch):
             trainer.should_stop = True
+            # Lightning would go on until it has reached these.
+            trainer.fit_loop.min_epochs = trainer.fit_loop.epoch_loop.min_steps = None
+
+
+def _requires_distributed_sampler(connector: Any, loader: object) -> bool:
+    """The swarm gives each rank its training rows, and Lightning shares out all others."""
+    return not isinstance(loader, Loader) and bool(type(connector)._requires_distributed_sampler(connector, loader))

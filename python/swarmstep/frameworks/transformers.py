@@ -1,14 +1,20 @@
 """transformers' `Trainer`, as a peer of a run."""
 
-from collections.abc import Sized
+import functools
+import secrets
+from collections.abc import Callable, Iterator, Sized
+from contextlib import contextmanager
 from typing import Any, cast
 
 import torch
 import transformers
+from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from .. import labels
 from ..member import Invitation, Settings
-from .driven import DrivenOptimizer, Joiner, Loader, RunsSchedule
+from .accelerate import PreparedLoader
+from .driven import DrivenOptimizer, Joiner, RunsSchedule
+from .loaders import PassSize, plain_pass
 
 
 class Trainer(transformers.Trainer):
@@ -36,25 +42,48 @@ class Trainer(transformers.Trainer):
         """The `swarmstep.Optimizer`, once `train` has begun."""
         return self._joiner.optimizer
 
-    def get_train_dataloader(self) -> Loader:
-        # `train` asks for this first, once it has loaded any checkpoint.
+    def _inner_training_loop(self, *arguments: Any, **keywords: Any) -> Any:
+        # Plain overrides would give way to those of a user's subclass.
+        with _replacing(
+            self,
+            get_train_dataloader=functools.partial(self._join, self.get_train_dataloader),
+            create_optimizer=functools.partial(self._use_runs_optimizer, self.create_optimizer),
+            create_scheduler=self._use_runs_schedule,
+        ):
+            return super()._inner_training_loop(*arguments, **keywords)
+
+    def _join(self, get_theirs: Callable[[], Any]) -> PreparedLoader:
+        """`train` asks for its loader first, once it has loaded any checkpoint."""
+        # Whoever asks from now on, such as a callback, gets the user's own.
+        vars(self)["get_train_dataloader"] = get_theirs
+        with _replacing(self.accelerator, prepare_data_loader=lambda loader, *_, **__: loader):
+            theirs = get_theirs()
+        if type(getattr(theirs, "batch_sampler", None)).__name__ == "BatchRebalanceSampler":
+            size = PassSize(self._train_batch_size, len(theirs))
+        else:
+            size = plain_pass(theirs, self.args.world_size, self.accelerator.split_batches, (LengthGroupedSampler,))
         swarm = self._joiner.join(cast(torch.nn.Module, self.model), self.args.world_size)
-        theirs = super().get_train_dataloader()
-        return Loader(
-            swarm, theirs, self._train_batch_size, self.args.gradient_accumulation_steps, self._checked_rows()
-        )
+        # transformers has given every volunteer the same seed, and so the same dropout and masks.
+        transformers.set_seed(secrets.randbits(32))
+        # The loader's own data set lacks the columns that the model does not take.
+        rows: Any = self.train_dataset if self._rows is None else self._rows
+        return PreparedLoader(swarm, theirs, size, self.args.gradient_accumulation_steps, rows)
 
-    def _checked_rows(self) -> Any:
-        """The loader's own data set lacks the columns that the model does not take."""
-        return self.train_dataset if self._rows is None else self._rows
-
-    def create_optimizer(self, *_: Any, **__: Any) -> torch.optim.Optimizer:
+    def _use_runs_optimizer(self, create_theirs: Callable[..., object], *arguments: Any) -> torch.optim.Optimizer:
+        is_stock = getattr(create_theirs, "__func__", None) is transformers.Trainer.create_optimizer
+        if not is_stock or self.optimizer_cls_and_kwargs is not None:
+            create_theirs(*arguments)
+        self.swarm.take_place_of(self.optimizer)
         self.optimizer = self.swarm
         return self.swarm
 
-    def create_scheduler(self, *_: Any, **__: Any) -> Any:
+    def _use_runs_schedule(self, *_: Any, **__: Any) -> Any:
         self.lr_scheduler = cast(Any, RunsSchedule(self.swarm))
         return self.lr_scheduler
+
+    def _load_best_model(self) -> None:
+        super()._load_best_model()
+        self.swarm.note_checkpoint()
 
     def _get_learning_rate(self) -> float:
         return self.swarm.last_rate
@@ -80,6 +109,19 @@ class Trainer(transformers.Trainer):
             inputs = {"shift_labels": inputs["labels"][..., 1:], **inputs}
         items = self._get_num_items_in_batch([inputs], self.args.device)
         return items.long() if isinstance(items, torch.Tensor) else items
+
+
+@contextmanager
+def _replacing(owner: object, **methods: object) -> Iterator[None]:
+    """Gives one object other methods for a while."""
+    before = {name: it for name, it in vars(owner).items() if name in methods}
+    vars(owner).update(methods)
+    try:
+        yield
+    finally:
+        for name in methods:
+            vars(owner).pop(name, None)
+        vars(owner).update(before)
 
 
 class _Stopper(transformers.TrainerCallback):
