@@ -8,7 +8,7 @@ import numpy as np
 import torch
 
 from .errors import ModelMismatchError
-from .inventory import UNSAVED_PREFIX, Slot
+from .inventory import UNSAVED_PREFIX, Inventory, Slot
 from .records import Values
 
 NAME = f"{UNSAVED_PREFIX}__base__"
@@ -19,6 +19,22 @@ def among(slots: Mapping[str, Slot]) -> list[torch.Tensor]:
     """The frozen parameters, each once, in an order that no wrapper changes."""
     frozen = (it.tensor for _, it in sorted(slots.items()) if it.kind == "parameter" and not it.tensor.requires_grad)
     return list({id(tensor): tensor for tensor in frozen}.values())
+
+
+def published(inventory: Inventory) -> list[torch.Tensor]:
+    """The frozen parameters that volunteers can get for themselves.
+
+    What peft adds may be random, and so stays in the run: an adapter's frozen half, and its copy of a new head.
+    """
+    added = tuple(
+        f"{prefix}{name}."
+        for prefix, module in inventory.modules.items()
+        if type(module).__module__.startswith("peft.")
+        for name in (*getattr(module, "adapter_layer_names", ()), "original_module")
+    )
+    # A copy that is tied to a published tensor is published too.
+    kept = {id(slot.tensor) for name, slot in inventory.slots.items() if not name.startswith(added)}
+    return [tensor for tensor in among(inventory.slots) if id(tensor) in kept]
 
 
 def describe(base: list[torch.Tensor], source: str) -> torch.Tensor:
@@ -36,7 +52,7 @@ def check(base: list[torch.Tensor], description: Values) -> None:
         return
     raise ModelMismatchError(
         f"the model's frozen base is not the run's, as {difference}: load it from {due['source']!r}, and do not change "
-        "or cast it"
+        "or cast it. If it has a frozen layer that begins at random, the organiser must train that or leave it out"
     )
 
 

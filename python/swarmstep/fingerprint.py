@@ -85,7 +85,10 @@ def _describe(data: Sized, reader: Reader) -> dict[str, Any]:
     sample, whole = Sample(data, Reader(splits_rows=reader.splits_rows)), Root()
     texts = {name: sample.texts(name) for name in sample.parts}
     parts = {
-        name: Part(sample.sketch(name), paths.without_shared_folders(it) if paths.look_like_paths(it) else [])
+        name: Part(
+            sample.sketch(name),
+            paths.without_shared_folders(it, keeps_markup=True) if paths.look_like_paths(it) else [],
+        )
         for name, it in texts.items()
     }
     shards = summary.summarise(data, reader, parts, whole.add)
@@ -210,9 +213,12 @@ def _differences(noted: dict[str, Any], data: Sized, parts: dict[str, Part]) -> 
 def _compare_paths(runs: dict[str, Any], data: Sized, reader: Reader, name: str) -> tuple[Part, bool | None]:
     """Whether a text differs from the run's only by its folders."""
     texts = Sample(data, reader).texts(name)
-    rewrites = paths.without_shared_folders(texts)
+    rewrites = paths.without_shared_folders(texts, keeps_markup=True)
     # The files may be spread over several disks. But folders that differ may also hold other files.
     doubtful = [paths.last_names(runs["depth"])] if runs.get("depth") and paths.are_absolute(texts) else []
+    if paths.may_share_other_text(texts):
+        # Older fingerprints have left out the markup too.
+        rewrites, doubtful = [], [*rewrites, *paths.without_shared_folders(texts), *doubtful]
     part = Part(rewrites=[*rewrites, *doubtful])
     summary.summarise(data, reader, {name: part})
     matches = [it.text in [runs["root"], *runs.get("rewritten", [])] for it in part.roots]

@@ -88,6 +88,11 @@ class Gradients:
             setattr(parameter.grad, _WRITTEN_AT, None)
 
 
+def has_gradient(parameter: torch.Tensor) -> bool:
+    """Whether it has got one since the gradients were cleared."""
+    return parameter.grad is not None and (not _is_cleared(parameter.grad) or _has_values(parameter.grad))
+
+
 def _may_be_zeroed(tensor: torch.Tensor) -> bool:
     return hasattr(tensor, _WRITTEN_AT) and not tensor.requires_grad
 

@@ -14,7 +14,7 @@ UNSAVED_PREFIX = "__unsaved__."
 """In a run and in its first weights, the name of a buffer with `persistent=False` begins with this."""
 
 _WRAPPED_NAMES = ("_orig_mod.", "_checkpoint_wrapped_module.")
-_EXTRA_STATE = "_extra_state"
+EXTRA_STATE = "_extra_state"
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,7 +65,7 @@ class Inventory:
     def set_extra_states(self) -> None:
         """What a module's `get_extra_state` gave may be only a copy, so it is handed back once it is loaded."""
         for prefix, module in self.modules.items():
-            slot = self.slots.get(prefix + _EXTRA_STATE)
+            slot = self.slots.get(prefix + EXTRA_STATE)
             if slot is not None and type(module).set_extra_state is not nn.Module.set_extra_state:
                 with torch.no_grad():
                     module.set_extra_state(slot.tensor.clone())
@@ -112,13 +112,13 @@ def _named(real: dict[str, Slot], state: dict[str, torch.Tensor], model: nn.Modu
     for name, value in state.items():
         if name in real:
             named[name] = replace(real[name], is_in_state_dict=True)
-        elif id(value) in by_identity and not name.endswith(_EXTRA_STATE):
+        elif id(value) in by_identity and not name.endswith(EXTRA_STATE):
             named[name] = replace(by_identity[id(value)], is_in_state_dict=True)
             renamed.add(id(value))
     left_out = {name: slot for name, slot in real.items() if name not in named and id(slot.tensor) not in renamed}
     # An unknown entry may then be a copy of one of those. It would go stale, and be exported.
     has_copies = any(slot.kind != "unsaved buffer" for slot in left_out.values())
     for name, value in state.items():
-        if name not in named and (name.endswith(_EXTRA_STATE) or not has_copies):
+        if name not in named and (name.endswith(EXTRA_STATE) or not has_copies):
             named[name] = Slot({name: value}, name, "extra", model, is_in_state_dict=True)
     return named | left_out

@@ -10,10 +10,11 @@ from . import _core, base, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
 from .edits import Edits
 from .errors import ModelMismatchError
+from .gradients import has_gradient
 from .inventory import Inventory, Slot, real_view
 from .member import read
 from .records import Run
-from .unshared import UnsharedBuffers, unsaved_places
+from .unshared import UnsharedBuffers, extra_places, saved_places, unsaved_places
 
 
 class LocalModel:
@@ -30,29 +31,34 @@ class LocalModel:
         )
         self._parameters = self._current_parameters()
         self._note_members()
+        self._buffer_places = set(saved_places(model).values())
         self._trained = [(tensor, slots[0].tensor) for tensor, slots in trained]
         self._frozen = [(tensor, slots[0].tensor) for tensor, slots in fixed if slots[0].kind == "parameter"]
         self._loaded_once = [(tensor, slot) for tensor, slots in fixed for slot in slots if slot.kind != "parameter"]
         for slots in found.slots.values():
             _make_loadable(slots)
         memory.make_writable(slot.tensor for slot in self._inventory.slots.values())
-        self._averaged = AveragedBuffers(averaged)
+        self._averaged = AveragedBuffers(averaged, run)
         self._averaged_places = [(slot.owner, slot.key) for _, slots in averaged for slot in slots]
         self._unshared = self._unsaved = UnsharedBuffers({})
         self._places = self._current_places()
         self._is_loaded = False
         self._base = found.base
         self.edits = Edits([ours for _, ours in self._trained], [ours for _, ours in self._frozen] + found.base)
-        idle = [tensor.name for tensor, slots in averaged + fixed if slots[0].kind == "parameter"]
-        if idle := [name for name in idle if found.slots[name][0].tensor.requires_grad]:
-            advice = "it will never change, so save the work with requires_grad_(False)"
-            warnings.warn(f"{_first_of(idle)} is frozen in the run and not here: {advice}", stacklevel=5)
+        self._untrained = {it.name: slots[0].tensor for it, slots in averaged + fixed if slots[0].kind == "parameter"}
+        in_base = set(map(id, found.base))
+        self._untrained |= {name: it.tensor for name, it in self._inventory.slots.items() if id(it.tensor) in in_base}
+        self._warn_of_unfrozen()
         if found.unused:
             advice = "it gets no gradient from this peer, which is right if the model has no use for it"
             warnings.warn(f"{_first_of(found.unused)} is in the run and not in this model: {advice}", stacklevel=5)
         if found.unshared:
             advice = "see that every peer builds the same values"
             warnings.warn(f"{_first_of(found.unshared)} is not in the run, and is not loaded: {advice}", stacklevel=5)
+
+    def close(self) -> None:
+        """Takes its hooks off the model."""
+        self._averaged.close()
 
     def parameters_of(self, group: int) -> list[torch.Tensor]:
         """The parameters in one of the run's groups."""
@@ -71,7 +77,7 @@ class LocalModel:
             # A module may read its parameters here, or write to them. So they are loaded before and after.
             self._inventory.set_extra_states()
             saved = {tensor.name: (slot.owner, slot.key) for tensor, slot in self._loaded_once if slot.kind == "buffer"}
-            self._unshared = UnsharedBuffers(saved)
+            self._unshared = UnsharedBuffers(saved | extra_places(self._inventory))
             self._unsaved = UnsharedBuffers(unsaved_places(self._inventory, self._averaged_places))
         self._load_parameters(parameters, fixed if self.edits.has_stale_frozen else None)
         self.edits.note_load()
@@ -91,11 +97,10 @@ class LocalModel:
 
     def check(self) -> None:
         """Raises if a parameter has been replaced or resized. It would never be loaded, nor its gradient be read."""
-        if not self._has_its_parameters():
-            raise ModelMismatchError(
-                "a parameter has been replaced, added or removed since the Optimizer was made, so the model is no "
-                "longer the run's: finish building it first, and load no weights into it afterwards"
-            )
+        # A walk through the modules takes milliseconds, so it is made only if one of them has other members.
+        if list(map(id, self._current_members())) != self._member_ids:
+            self._check_members()
+        self._warn_of_unfrozen()
         # `.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours.
         if (places := self._current_places()) != self._places:
             pairs = self._trained + self._frozen
@@ -104,7 +109,10 @@ class LocalModel:
             memory.make_writable(ours for (_, ours), place, before in moved if place != before)
             self._places = self._current_places()
             self.edits.note_move()
-        self._averaged.check()
+        self._averaged.read_batch()
+        if lost := self._averaged.give_up_changes():
+            cause = "but no epoch has taken that up, so it keeps the run's values"
+            warnings.warn(f"{_first_of(lost)} was changed here, {cause}", stacklevel=5)
         if changed := self._unshared.newly_changed():
             cause = "but the run does not average it: each peer has its own, and an export has the first values"
             warnings.warn(f"{_first_of(changed)} changes here, {cause}", stacklevel=5)
@@ -116,7 +124,16 @@ class LocalModel:
             )
 
     def gradient(self) -> list[devices.Part]:
-        """The batch's gradient where it was computed. Empty if no parameter has a gradient."""
+        """The batch's gradient where it was computed. Empty if no parameter has a gradient.
+
+        Raises if the loop has frozen a parameter that the run trains. Its zeros would dilute other peers' gradients.
+        """
+        frozen = [tensor.name for tensor, ours in self._trained if not ours.requires_grad and not has_gradient(ours)]
+        if frozen:
+            raise ModelMismatchError(
+                f"{_first_of(frozen)} is frozen here and trained in the run: have the organiser list it under "
+                "`frozen`. If every peer's loop leaves it out of such batches on purpose, unfreeze it before step()"
+            )
         return [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
 
     def changed_buffers(self, scale: float | None, samples: int, turn: _core.Turn) -> Changes:
@@ -124,27 +141,44 @@ class LocalModel:
 
         The batch has so many `samples`, and answers `turn`.
         """
-        if queued := self._averaged.release_queues():
+        # Older runs were signed with their memory banks averaged.
+        if self._run.rows is not None and self._run.first_version >= 3001:
+            self._averaged.refuse_memory_banks(self._run.rows, samples)
+        if queued := self._averaged.release_queues(samples):
             warnings.warn(
                 f"{', '.join(queued)} hold a queue of samples, and are not averaged: each peer queues only its own, "
                 "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",
                 stacklevel=5,
             )
-        repeats = min(turn.tag - turn.epoch, 1 + self._run.staleness) * turn.target / samples
-        return self._averaged.changes(1.0 / scale, repeats) if scale else Changes([], 1.0)
+        epochs = min(turn.tag - turn.epoch, 1 + self._run.staleness)
+        return self._averaged.changes(1.0 / scale, samples, turn.target, epochs) if scale else Changes([], 1.0)
 
     def clear_frozen_gradients(self) -> None:
         """They are in no parameter group, so PyTorch's `zero_grad` would let them pile up."""
         for _, ours in self._frozen:
             ours.grad = None
 
-    def _has_its_parameters(self) -> bool:
-        """A walk through the modules takes milliseconds, so it is made only if one of them has other members."""
-        if list(map(id, self._current_members())) != self._member_ids:
-            if list(map(id, self._current_parameters())) != list(map(id, self._parameters)):
-                return False
-            self._note_members()
-        return True
+    def _warn_of_unfrozen(self) -> None:
+        if idle := [name for name, ours in self._untrained.items() if ours.requires_grad]:
+            self._untrained = {name: ours for name, ours in self._untrained.items() if not ours.requires_grad}
+            advice = "it will never change, so save the work with requires_grad_(False)"
+            warnings.warn(f"{_first_of(idle)} is frozen in the run and not here: {advice}", stacklevel=6)
+
+    def _check_members(self) -> None:
+        if self._current_parameters() != self._parameters:
+            raise ModelMismatchError(
+                "a parameter has been replaced, added or removed since the Optimizer was made, or has been pruned or "
+                "parametrized, so the model is no longer the run's: finish building it first, and load no weights into "
+                "it afterwards"
+            )
+        if late := [name for name, place in saved_places(self.model).items() if place not in self._buffer_places]:
+            raise ModelMismatchError(
+                f"the buffer {_first_of(late)} has got values since the Optimizer was made, so each peer would have "
+                "its own and an export none: fill it before save_weights and before the Optimizer, as by running one "
+                "batch. If it is only a cache, register it with persistent=False"
+            )
+        self._unsaved.add_late(unsaved_places(self._inventory, self._averaged_places))
+        self._note_members()
 
     def _note_members(self) -> None:
         self._modules = list(self.model.modules())
@@ -153,11 +187,14 @@ class LocalModel:
         self._member_ids = list(map(id, self._members))
 
     def _current_members(self) -> list[object]:
-        tables = [table.values() for it in self._modules for table in (it._parameters, it._modules) if table]
-        return list(chain.from_iterable(tables))
+        tables = [table for it in self._modules for table in (it._parameters, it._modules) if table]
+        buffers = [key for it in self._modules for key, buffer in it._buffers.items() if buffer is not None]
+        return [*chain.from_iterable(item for table in tables for item in table.items()), *buffers]
 
-    def _current_parameters(self) -> list[torch.Tensor]:
-        return sorted((ours for _, ours in self.model.named_parameters(remove_duplicate=False)), key=id)
+    def _current_parameters(self) -> list[tuple[int, str]]:
+        """Each one's id, and the last part of its name, which no wrapper changes."""
+        named = self.model.named_parameters(remove_duplicate=False)
+        return sorted((id(ours), name.rpartition(".")[2]) for name, ours in named)
 
     def _current_places(self) -> list[tuple[object, ...]]:
         return [

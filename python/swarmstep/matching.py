@@ -1,5 +1,6 @@
 """Matching a model's tensors to a run's, and saying how they differ."""
 
+import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
@@ -39,8 +40,9 @@ class Match:
 def match(inventory: Inventory, run: Run) -> Match:
     """Raises `ModelMismatchError`, naming the tensors that differ."""
     listed = {tensor.name: tensor for tensor in run.tensors + run.averaged + run.fixed}
-    ours, prefixes = inventory.slots, _prefixes(inventory, run)
-    by_key = {_key(name.removeprefix(prefixes[0])): name for name in ours}
+    ours, renamed = inventory.slots, _published_names(inventory, run)
+    prefixes = _prefixes({renamed.get(name, name): slot for name, slot in ours.items()}, inventory, run)
+    by_key = {_key(renamed.get(name, name).removeprefix(prefixes[0])): name for name in ours}
     differences: list[str] = []
     slots: dict[str, list[Slot]] = {}
     taken: set[str] = set()
@@ -93,14 +95,35 @@ def _their_key(name: str, inventory: Inventory, prefix: str) -> str:
     return _key(inventory.unwrapped(name.removeprefix(UNSAVED_PREFIX)).removeprefix(prefix))
 
 
-def _prefixes(inventory: Inventory, run: Run) -> tuple[str, str]:
+def _published_names(inventory: Inventory, run: Run) -> dict[str, str]:
+    """The names that a published file has for the tensors that transformers renames as it loads them."""
+    revert = getattr(sys.modules.get("transformers.core_model_loading"), "revert_weight_conversion", None)
+    kind = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
+    prefix = next((prefix for prefix, it in inventory.modules.items() if isinstance(it, kind)), None)
+    if not run.is_published or revert is None or prefix is None:
+        return {}
+    # A tensor that is only renamed comes back as the same object. These have no values, so nothing is copied.
+    blanks = {
+        name.removeprefix(prefix): torch.empty(slot.tensor.shape, device="meta")
+        for name, slot in inventory.slots.items()
+        if name.startswith(prefix) and slot.is_in_state_dict
+    }
+    names = {id(blank): name for name, blank in blanks.items()}
+    theirs = {tensor.name for tensor in run.tensors + run.averaged + run.fixed} | set(run.tied)
+    reverted = revert(inventory.modules[prefix], {name: it for name, it in blanks.items() if name not in theirs})
+    return {
+        prefix + names[id(it)]: prefix + name for name, it in reverted.items() if id(it) in names and name in theirs
+    }
+
+
+def _prefixes(slots: dict[str, Slot], inventory: Inventory, run: Run) -> tuple[str, str]:
     """What to take off the model's names and off the run's, so that most of them agree. One of the two is empty.
 
     A published file may be of a model without its head, and a loop may hold the model inside a module of its own.
     """
-    ours = {_key(name) for name in inventory.slots}
-    theirs = {_their_key(tensor.name, inventory, "") for tensor in run.tensors + run.averaged + run.fixed}
-    if 2 * len(ours & theirs) > len(theirs):
+    ours = {_key(name): tuple(slot.tensor.shape) for name, slot in slots.items()}
+    theirs = {_their_key(it.name, inventory, ""): it.shape for it in run.tensors + run.averaged + run.fixed}
+    if 2 * len(ours.keys() & theirs) > len(theirs):
         return "", ""
 
     def agreeing(prefixes: tuple[str, str]) -> int:
@@ -108,7 +131,18 @@ def _prefixes(inventory: Inventory, run: Run) -> tuple[str, str]:
         return len(here & there) if (len(here), len(there)) == (len(ours), len(theirs)) else 0
 
     choices = [("", ""), *((it, "") for it in _beginnings(ours)), *(("", it) for it in _beginnings(theirs))]
-    return max(choices, key=agreeing)
+    best = max(choices, key=agreeing)
+    if not best[1] or not run.is_published:
+        return best
+    # The model is one part of the file, which may have others like it, such as a decoder beside an encoder.
+    shared = [name for name in ours if best[1] + name in theirs]
+    parts = [it for it in _beginnings(theirs) if all(theirs.get(it + name) == ours[name] for name in shared)]
+    if len(parts) > 1:
+        raise ModelMismatchError(
+            f"the model fits several parts of run {run.name!r} ({', '.join(it[:-1] for it in parts)}): say which it is "
+            f"by passing it under that name, as in nn.ModuleDict({{{parts[-1].split('.')[0]!r}: model}})"
+        )
+    return ("", parts[0]) if parts else best
 
 
 def _beginnings(names: Iterable[str]) -> list[str]:
@@ -172,4 +206,7 @@ def _refuse(differences: list[str], run: Run) -> None:
     if differences:
         shown, more = differences[:MOST_DIFFERENCES_NAMED], len(differences) - MOST_DIFFERENCES_NAMED
         listed = "; ".join(shown) + (f"; and {more} more" if more > 0 else "")
-        raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. Ask the organiser for its code")
+        advice = "Ask the organiser for its code"
+        if run.is_published:
+            advice += ". If the model fuses or splits tensors as it loads them, the run must begin from save_weights"
+        raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. {advice}")

@@ -138,7 +138,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._tokens = Tokens(self._model, trained, self._gradients.were_discarded, self._WEIGHT_ADVICE)
         self._exemption = clipping.Exemption(self._model.parameters())
         self._sums = Sums(self._node, self._local.edits)
-        self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, self._exemption, self._sums)
+        self._unhook = weakref.finalize(
+            self, _close_all, self._gradients, self._tokens, self._exemption, self._sums, self._local
+        )
 
     def close(self) -> None:
         """Leaves as `Peer.close` does, and takes its hooks off the model."""
@@ -471,7 +473,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             group.update(shown)
 
 
-def _close_all(*hooks: Gradients | Tokens | clipping.Exemption | Sums) -> None:
+def _close_all(*hooks: Gradients | Tokens | clipping.Exemption | Sums | LocalModel) -> None:
     for one in hooks:
         one.close()
 

@@ -60,6 +60,8 @@ class Run:
     """The global norm to which each epoch's mean gradient is clipped, if it is."""
     gradient_limit: float = math.inf
     """A batch whose mean gradient has a value of a larger magnitude is dropped."""
+    first_version: int = 0
+    """The protocol version with which the run began, or 0 if that was before 3001."""
 
     @property
     def size(self) -> int:

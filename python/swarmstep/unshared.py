@@ -6,16 +6,24 @@ import torch
 from torch import nn
 
 from . import _core
-from .inventory import Inventory, is_attention_mask, real_view
+from .inventory import EXTRA_STATE, Inventory, is_attention_mask, real_view
 
 Place = tuple[nn.Module, str]
-"""A module, and its name for a buffer. It may hold `None` there."""
+"""A module, and its name for a buffer or its extra state. It may hold `None` there."""
 
 
 class UnsharedBuffers:
     def __init__(self, places: dict[str, Place]) -> None:
         self._first = {name: (place, _summary(place)) for name, place in places.items()}
+        self._known = set(places)
         self._calls = 0
+
+    def add_late(self, places: dict[str, Place]) -> None:
+        """Watches those too that have been registered since. Their coming is a change."""
+        if late := {name: (place, None) for name, place in places.items() if name not in self._known}:
+            self._first.update(late)
+            self._known.update(late)
+            self._calls = 0
 
     def newly_changed(self) -> list[str]:
         """Looks at the 1st, 2nd, 4th call and so on, since masks can be large. It names each buffer once."""
@@ -31,6 +39,25 @@ class UnsharedBuffers:
                 changed.append(name)
                 del self._first[name]
         return changed
+
+
+def saved_places(model: nn.Module) -> dict[str, Place]:
+    """The persistent buffers that have values now."""
+    return {
+        f"{path}.{key}".removeprefix("."): (module, key)
+        for path, module in model.named_modules()
+        for key, buffer in module._buffers.items()
+        if buffer is not None and key not in module._non_persistent_buffers_set
+    }
+
+
+def extra_places(inventory: Inventory) -> dict[str, Place]:
+    """The modules' extra states."""
+    return {
+        prefix + EXTRA_STATE: (module, EXTRA_STATE)
+        for prefix, module in inventory.modules.items()
+        if type(module).get_extra_state is not nn.Module.get_extra_state
+    }
 
 
 def unsaved_places(inventory: Inventory, averaged: Iterable[Place]) -> dict[str, Place]:
@@ -66,7 +93,8 @@ def _is_unsaved_mask(place: Place) -> bool:
 
 
 def _summary(place: Place) -> tuple[torch.dtype, int] | None:
-    tensor = getattr(*place, None)
+    module, key = place
+    tensor = module.get_extra_state() if key == EXTRA_STATE else getattr(module, key, None)
     if not isinstance(tensor, torch.Tensor) or not _is_dense(tensor):
         return None
     values = real_view(tensor.detach().resolve_conj()).to("cpu", torch.float32, copy=True).reshape(-1)

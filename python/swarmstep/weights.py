@@ -13,6 +13,8 @@ from .memory import shared_memory
 
 # Only a file from `save_weights` has this in its metadata. Exports and peers' own files do not.
 WRITER_KEY = "swarmstep.written_by"
+AS_GOOD_AS_INFINITE = 1e16
+"""A buffer with such a value, as `finfo.min` is, cannot be averaged within the default `gradient_limit`."""
 
 
 def save_weights(model: nn.Module, path: str | os.PathLike[str], *, base: str | None = None) -> None:
@@ -32,7 +34,7 @@ def save_weights(model: nn.Module, path: str | os.PathLike[str], *, base: str | 
     if shared := next(shared_memory({name: slot.tensor for name, slot in slots.items()}), None):
         raise ModelMismatchError(f"a run cannot train this model, as {shared}")
     if base is not None:
-        if not (frozen := bases.among(inventory.slots)):
+        if not (frozen := bases.published(inventory)):
             raise ValueError("the model has no base: freeze its parameters with requires_grad_(False)")
         left_out = set(map(id, frozen))
         slots = {name: slot for name, slot in slots.items() if id(slot.tensor) not in left_out}
@@ -85,11 +87,12 @@ def _distinct(inventory: Inventory) -> tuple[dict[str, Slot], dict[str, str]]:
 
 
 def _fits_a_run(buffer: torch.Tensor) -> bool:
-    """Whether `float32` holds its values: floats to rounding, and integers exactly."""
+    """Whether `float32` holds its values exactly. Otherwise each peer keeps its own."""
     if buffer.layout != torch.strided or buffer.is_quantized:
         return False
     if buffer.is_floating_point() or buffer.is_complex():
-        return not real_view(buffer).float().isnan().any()
+        values = real_view(buffer)
+        return torch.equal(values.float().to(values.dtype), values)
     return buffer.itemsize == 1 or (buffer.dtype.is_signed and torch.equal(buffer.float().to(buffer.dtype), buffer))
 
 
@@ -102,7 +105,7 @@ def _is_table(buffer: torch.Tensor) -> bool:
     if not values.is_floating_point():
         # Counts begin at zero.
         return not values.numel() or (values.dim() > 1 and bool(values.any()))
-    if not values.numel() or not values.isfinite().all() or is_attention_mask(values):
+    if not values.numel() or not (values.float().abs() < AS_GOOD_AS_INFINITE).all() or is_attention_mask(values):
         return True
     if values.dim() < 2 or (values.shape[-1] == values.shape[-2] and torch.equal(values, values.mT)):
         # A running covariance begins as the identity.

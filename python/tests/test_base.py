@@ -2,6 +2,7 @@
 
 import copy
 
+import peft
 import pytest
 import swarmstep
 import torch
@@ -92,3 +93,28 @@ def test_an_export_can_leave_out_a_base_that_is_in_the_run(office, source):
         where = ["--dir", office.first_folder]
     command("export", exported := office.folder / "adapter.safetensors", "--adapter", source, *where)
     torch.testing.assert_close(load_file(exported), {"adapter": model.adapter}, atol=0, rtol=0)
+
+
+def half_frozen_lora(has_new_head):
+    """Its first layer is published. All else begins at random."""
+    model = nn.Sequential(nn.Linear(4, 4, bias=False), *[nn.Linear(4, 2)] * has_new_head)
+    nn.init.eye_(model[0].weight)
+    config = peft.LoraConfig(r=2, target_modules=["0"], modules_to_save=["1"] * has_new_head, init_lora_weights=False)
+    adapted = peft.get_peft_model(model, config)
+    model[0].lora_A.requires_grad_(False)
+    return adapted
+
+
+@pytest.mark.parametrize("base", [None, "someone/some-model"])
+def test_what_peft_adds_and_freezes_is_no_part_of_the_base(office, base):
+    original, volunteers, loaded = (half_frozen_lora(has_new_head=bool(base)) for _ in range(3))
+    swarmstep.save_weights(original, office.folder / "first.safetensors", base=base)
+    office.init(original, weights="first.safetensors")
+    with office.first(volunteers) as optimizer:
+        volunteers(torch.ones(4)).sum().backward()
+        optimizer.step(samples=16)
+    exported = office.folder / "adapter.safetensors"
+    command("export", exported, "--adapter", "--dir", office.first_folder, "--offline")
+    assert not any("base_layer" in name for name in load_file(exported))
+    loaded.load_state_dict(load_file(exported), strict=False)
+    assert torch.equal(loaded(torch.ones(4)), volunteers(torch.ones(4)))

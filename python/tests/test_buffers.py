@@ -2,6 +2,7 @@
 
 import copy
 import threading
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -396,3 +397,191 @@ def test_a_codebook_of_which_a_batch_changes_one_row_is_no_queue(office):
         model(torch.tensor([value])).backward()
         optimizer.step(samples=8)
     assert (optimizer.epoch, model.codes[0].tolist()) == (1, [2, 2])
+
+
+def at_a_plain_pointer(model, rows):
+    model.keys[model.place : model.place + len(rows)] = rows
+    model.place = (model.place + len(rows)) % len(model.keys)
+
+
+def at_the_front(model, rows):
+    model.keys = torch.cat([rows, model.keys[: -len(rows)]])
+
+
+def at_the_back(model, rows):
+    model.keys = torch.cat([model.keys[len(rows) :], rows])
+
+
+@pytest.mark.parametrize("first", [torch.zeros, torch.randn])
+@pytest.mark.parametrize("enqueue", [at_a_plain_pointer, at_the_front, at_the_back])
+def test_a_queue_with_no_buffer_for_a_pointer_fills_as_in_one_process_too(office, enqueue, first):
+    model = nn.Linear(3, 1)
+    model.register_buffer("keys", first(12, 3))
+    model.place = 0
+    office.init(model, SLOW_SGD)
+    alone, optimizer = copy.deepcopy(model), office.first(model)
+    with pytest.warns(UserWarning, match="keys.*queue"):
+        for rows in torch.rand(7, 4, 3):
+            enqueue(alone, rows)
+            enqueue(model, rows)
+            model(rows).mean().backward()
+            optimizer.step(samples=4)
+    assert optimizer.epoch == 1 and torch.equal(model.keys, alone.keys)
+
+
+def test_a_memory_bank_is_refused_at_the_first_step(office):
+    model = nn.Linear(9, 1)
+    model.register_buffer("bank", torch.zeros(len(ROWS), 9))
+    office.init(model, rows=len(ROWS))
+    optimizer = office.first(model)
+    rows = next(iter(optimizer.sampler(ROWS, BATCH)))
+    model.bank[rows] = ROWS[rows]
+    model(ROWS[rows]).mean().backward()
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"bank has a place for each row.*`unshared_buffers`"):
+        optimizer.step()
+
+
+@pytest.mark.parametrize("how", ["instance", "compiled", "uncounted", "unseen"])
+def test_statistics_that_a_step_updates_several_times_settle_with_no_count_in_the_run(office, how):
+    norm = (nn.BatchNorm1d if how == "uncounted" else nn.InstanceNorm1d)(1, track_running_stats=True)
+    model = nn.Sequential(norm, nn.Linear(2, 1))
+    office.init(model, SLOW_SGD, unshared_buffers=["*_tracked"] if how == "uncounted" else [])
+    optimizer, rows = office.first(model), torch.tensor([[[0.0, 2.0]]] * 2)
+    # `forward` passes the hooks by, so its calls are not known.
+    call = torch.compile(model, backend="eager", fullgraph=True) if how == "compiled" else model
+    with warnings.catch_warnings():
+        warnings.filterwarnings("ignore", ".*num_batches_tracked changes here")
+        while optimizer.epoch < 2:
+            for _ in range(4):
+                ((model[1](norm.forward(rows)) if how == "unseen" else call(rows)).sum() * torch.rand(())).backward()
+            optimizer.step(samples=4, weight=4)
+    updates = 2 * 4 * (1 if how == "unseen" else 4)
+    assert norm.running_mean.item() == pytest.approx(1 - 0.9**updates, rel=1e-4)
+    optimizer.close()
+    assert not norm._forward_pre_hooks
+
+
+def test_the_rounding_of_a_state_to_bfloat16_is_not_taken_for_a_batchs_statistic(office):
+    model = nn.Sequential(nn.BatchNorm1d(2, momentum=0.01), nn.Linear(2, 1))
+    model[0].running_mean[0] = 1.003
+    office.init(model, SLOW_SGD, target_samples=128)
+    optimizer = office.first(model.bfloat16())
+    while optimizer.epoch < 1:
+        (model(torch.tensor([[0.0, 0.0], [2.0, 1.625]]).bfloat16()) * torch.rand(2, 1)).sum().backward()
+        optimizer.step(samples=2)
+    assert model[0].running_mean[0].item() == 1
+    assert model[0].running_var[1].item() == pytest.approx(1 + (1.625**2 / 2 - 1) * (1 - 0.99**64), rel=0.01)
+
+
+def with_buffer(office, first, **keys):
+    """A model with the buffer `kept`, and its optimizer."""
+    model = nn.Linear(2, 1)
+    model.register_buffer("kept", first)
+    office.init(model, SLOW_SGD, **keys)
+    return model, office.first(model)
+
+
+def any_step(model, optimizer, samples):
+    model(torch.rand(2)).sum().backward()
+    optimizer.step(samples=samples)
+
+
+def exported(office, optimizer):
+    optimizer.close()
+    command("export", office.folder / "out.safetensors", "--dir", office.first_folder, "--offline")
+    return load_file(office.folder / "out.safetensors")
+
+
+def test_large_integers_count_exactly_and_those_beside_them_stay(office):
+    first = torch.tensor([16_000_001, 500_001, 500_007, 9_999_999])
+    model, optimizer = with_buffer(office, first.clone(), target_samples=300)
+    while optimizer.epoch < 2:
+        model.kept[:2] += 1
+        any_step(model, optimizer, 3)
+    assert (model.kept - first).tolist() == [2, 2, 0, 0]
+
+
+@pytest.mark.parametrize(("dtype", "due"), [(torch.int64, 2), (torch.bool, True)])
+def test_integers_that_most_batches_leave_alone_advance_and_are_exported_as_they_are_loaded(office, dtype, due):
+    model, optimizer = with_buffer(office, torch.zeros(4, dtype=dtype))
+    for batch in range(4 * 6):
+        model.kept[batch % 4] += True
+        any_step(model, optimizer, 4)
+    assert optimizer.epoch == 6
+    assert model.kept.tolist() == exported(office, optimizer)["kept"].tolist() == [due] * 4
+
+
+@pytest.mark.parametrize("staleness", [0, 1])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.int64])
+def test_a_buffer_that_is_set_once_reaches_the_run_though_its_batch_does_not(office, dtype, staleness):
+    model, optimizer = with_buffer(office, torch.ones((), dtype=dtype), staleness=staleness)
+    model.kept.fill_(4)
+    optimizer.skip()
+    while optimizer.epoch < 5:
+        any_step(model, optimizer, 8)
+        assert model.kept.item() == (4 if optimizer.epoch else 1)
+
+
+def test_a_buffer_that_begins_at_the_lowest_float_is_left_to_each_peer(office):
+    model, optimizer = with_buffer(office, torch.full((2,), torch.finfo().min))
+    model.kept[0] = 1
+    with pytest.warns(UserWarning, match="kept changes here"):
+        any_step(model, optimizer, 16)
+    assert optimizer.epoch == 1
+
+
+def test_and_is_refused_by_name_if_the_run_averages_it(office):
+    model, optimizer = with_buffer(office, torch.full((2,), torch.finfo().min), averaged=["kept"])
+    model.kept[0] = 1
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"kept has a value beyond.*`unshared_buffers`"):
+        any_step(model, optimizer, 16)
+
+
+def test_a_sum_over_the_batch_is_no_garbage_at_any_batch_size(office):
+    model, optimizer = with_buffer(office, torch.tensor(200.0))
+
+    def growth(samples, each):
+        model.kept.fill_(samples * each)
+        optimizer._local.check()
+        return optimizer._local.changed_buffers(1.0, samples, optimizer._last_turn).growth
+
+    assert growth(4, 2) == growth(4096, 2) == 1
+    assert growth(4, 1e6) > 1000
+
+
+def test_a_buffer_that_begins_as_none_is_refused_once_it_has_values(office):
+    model, optimizer = with_buffer(office, None)
+    model.kept = torch.ones(2)
+    for _ in range(2):
+        with pytest.raises(swarmstep.ModelMismatchError, match=r"kept has got values.*before save_weights"):
+            any_step(model, optimizer, 16)
+
+
+class WithExtraState(nn.Linear):
+    centre = torch.zeros(2)
+
+    def get_extra_state(self):
+        return self.centre
+
+    def set_extra_state(self, state):
+        self.centre = state
+
+
+def test_extra_state_that_changes_and_an_unsaved_buffer_that_comes_late_bring_warnings(office):
+    office.init(model := WithExtraState(2, 1))
+    optimizer = office.first(model)
+    model.centre = torch.ones(2)
+    with pytest.warns(UserWarning, match="_extra_state changes here"):
+        any_step(model, optimizer, 16)
+    model.register_buffer("late", torch.ones(2), persistent=False)
+    with pytest.warns(UserWarning, match="late changes here"):
+        any_step(model, optimizer, 16)
+
+
+def test_an_unsaved_buffer_that_float32_cannot_hold_keeps_its_values(office):
+    model = nn.Linear(2, 1)
+    model.register_buffer("origin", torch.tensor(1_700_000_060, dtype=torch.float64), persistent=False)
+    office.init(model)
+    with pytest.warns(UserWarning, match="origin is not in the run"):
+        office.first(model)
+    assert model.origin.item() == 1_700_000_060

@@ -244,3 +244,20 @@ def test_who_is_overruled(own, others, overruling):
     known |= {"junk": {"": {"root": []}}, "list": [""]}
     others = [(it.split(":")[0], known[it.split(":")[1]]) for it in others.split()]
     assert trainers.judge(own, known["same"], others)[0] == overruling.split()
+
+
+def test_floats_in_another_order_differ_though_that_gives_their_sketch_another_exponent():
+    features = np.random.RandomState(0).normal(size=(1024, 8)).astype(np.float32)
+    ours, theirs = digests(features, features[np.random.RandomState(8).permutation(1024)])
+    assert ours[""]["sketch"]["exponent"] != theirs[""]["sketch"]["exponent"]
+    assert trainers.agree(ours, theirs) is False
+
+
+def test_rows_that_cannot_be_compared_bring_a_warning(office):
+    office.init(1, rows=ROWS)
+    ours, theirs = ([f"{prompt} yes/no {row * 7919}" for row in range(ROWS)] for prompt in ("Say", "Never say"))
+    first = office.first()
+    first.draw(4, data=ours)
+    other = office.join("ann", first.address)
+    with pytest.warns(UserWarning, match="organiser could not be compared") as warned:
+        wait_until(lambda: other.draw(4, data=theirs) and len(warned))

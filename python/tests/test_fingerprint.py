@@ -457,3 +457,13 @@ def test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused(compar
     for theirs in (times, np.nextafter(times, 0)):
         with pytest.raises(swarmstep.DataSetError):
             compare(times, theirs[SHUFFLED])
+
+
+def test_another_prompt_does_not_pass_for_another_folder(compare):
+    def chats(*prompts):
+        return ([f"{prompt} question {row * 7919}" for row in range(ROWS)] for prompt in prompts)
+
+    with pytest.raises(swarmstep.DataSetError, match="are not the run's"):
+        compare(*chats("<s>You are a doctor.</s>", "<s>You are a pirate.</s>"))
+    with pytest.warns(UserWarning, match="some rows differ"):
+        compare(*chats("Say yes/no", "Never say yes/no"))

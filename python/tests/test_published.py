@@ -3,6 +3,7 @@
 import pytest
 import swarmstep
 import torch
+import transformers
 from runs import SGD, command
 from safetensors.torch import load_file, load_model, save_file
 from torch import nn
@@ -116,3 +117,21 @@ def test_the_export_of_a_tied_model_loads_with_each_usual_call(office):
     torch.testing.assert_close(loaded.state_dict(), original.state_dict())
     load_model(loaded := gpt(), export(office, original, "--tied-once") / "model.safetensors")
     torch.testing.assert_close(loaded.state_dict(), original.state_dict())
+
+
+@pytest.mark.filterwarnings("ignore:decoder.*is in the run and not in this model")
+def test_a_model_that_fits_two_parts_of_a_file_must_say_which_it_is(office):
+    whole = nn.ModuleDict({"encoder": nn.Linear(2, 2), "decoder": nn.Linear(2, 2)})
+    begin(office, whole.state_dict())
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"several parts.*decoder, encoder.*ModuleDict"):
+        office.first(nn.Linear(2, 2))
+    office.first(nn.ModuleDict({"encoder": (model := nn.Linear(2, 2))}))
+    assert torch.equal(model.weight, whole["encoder"].weight)
+
+
+def test_a_file_may_have_names_that_transformers_changes_as_it_loads(office):
+    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2, "intermediate_size": 8}
+    original = transformers.GPTNeoXForCausalLM(transformers.GPTNeoXConfig(**sizes, vocab_size=32)).eval()
+    original.save_pretrained(folder := office.folder / "hub")
+    begin(office, load_file(folder / "model.safetensors"))
+    assert_trains_and_exports(office, original, type(original).from_pretrained(folder))

@@ -381,10 +381,10 @@ fn every_export_of_a_run_with_a_frozen_base_begins_a_run_with_that_base() {
     let record = br#"{"source": "some/base", "sha256": "00"}"#;
     let base = ("__unsaved__.__base__", FileDtype::U8, vec![record.len()], record.into());
     let first = load_with(SHORTEST, &file(&[entries(), vec![base.clone()]].concat())).unwrap();
-    for slots in [Slots::Without, Slots::WithoutAliases, Slots::With] {
+    for slots in [Slots::Without, Slots::WithoutAliases, Slots::WithoutFixed, Slots::With] {
         assert_eq!(load_with(SHORTEST, &exported(&first, slots)).unwrap().charter, first.charter, "{slots:?}");
     }
-    assert_refused(SHORTEST, &exported(&first, Slots::WithoutFixed), 2, "lack \"mask\"");
+    assert_refused(SHORTEST, &exported(&load(""), Slots::WithoutFixed), 2, "lack \"mask\"");
 
     let adapter = [floats("layer.weight", &[0.1]), base];
     let views = adapter.iter().map(|it| (it.0, TensorView::new(it.1, it.2.clone(), &it.3).unwrap()));

@@ -15,6 +15,7 @@ pub fn run(charter: &Charter) -> String {
         "staleness": u8::from(charter.staleness == Staleness::One),
         "rows": charter.rows,
         "fingerprint": charter.clauses.fingerprint,
+        "first_version": charter.clauses.version,
         "is_published": charter.clauses.published_weights,
         "tensors": layout(model.trained().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),
         "averaged": averaged(model),
@@ -40,12 +41,12 @@ fn layout<'a>(tensors: impl Iterator<Item = (&'a String, &'a Vec<u64>, Option<us
 /// Each buffer's values follow its flag.
 fn averaged(model: &Model) -> Value {
     let mut end = model.trained_values();
-    let place = |buffer: &Tensor| {
-        let offset = end + 1;
+    let place = |[flag, buffer]: &[Tensor; 2]| {
+        let offset = end + flag.parameters();
         end = offset + buffer.parameters();
         json!([buffer.name, buffer.shape, offset, null])
     };
-    model.averaged().map(place).collect()
+    model.tensors()[model.trained().len()..].as_chunks().0.iter().map(place).collect()
 }
 
 /// The groups of averaged buffers are left out. They come last, so the others keep their indices.
@@ -53,7 +54,7 @@ fn group(group: &ParameterGroup) -> Option<Value> {
     let adam = |rule, Moments { beta1, beta2, epsilon }| json!({"rule": rule, "betas": [beta1, beta2], "eps": epsilon});
     let mut settings = match group.optimizer {
         Optimizer::Sgd { momentum } => json!({"rule": "sgd", "momentum": momentum}),
-        Optimizer::Flag | Optimizer::Average(_) => return None,
+        Optimizer::Flag | Optimizer::Changes | Optimizer::Average(_) => return None,
         Optimizer::AdamW(moments) => adam("adamw", moments),
         Optimizer::Lamb(moments) => adam("lamb", moments),
         Optimizer::Muon(muon) => json!({"rule": "muon", "momentum": muon.momentum}),

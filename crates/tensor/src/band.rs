@@ -44,7 +44,7 @@ impl Model {
                     offsets[plane].is_multiple_of(chunk_len) || offsets[plane] == self.plane_values(plane)
                 };
                 let may_begin = match optimizer {
-                    Optimizer::Lamb(_) => skip == 0,
+                    Optimizer::Lamb(_) | Optimizer::Changes => skip == 0,
                     // It needs the flag before it.
                     Optimizer::Average(_) => false,
                     _ => true,

@@ -60,11 +60,11 @@ impl Dtype {
         }
     }
 
-    /// Appends the bytes that [`widen`](Self::widen) made `value` from.
+    /// Appends the bytes that [`widen`](Self::widen) made `value` from. An integer's fraction is rounded, a half upwards.
     pub fn narrow(self, value: f32, bytes: &mut Vec<u8>) {
         match self {
             Self::BOOL | Self::U8 | Self::I8 | Self::I16 | Self::I32 | Self::I64 => {
-                bytes.extend(&(value as i64).to_le_bytes()[..self.bytes()]);
+                bytes.extend(&((f64::from(value) + 0.5).floor() as i64).to_le_bytes()[..self.bytes()]);
             }
             Self::F16 => bytes.extend(f16::from_f32(value).to_le_bytes()),
             Self::BF16 => bytes.extend(bf16::from_f32(value).to_le_bytes()),

@@ -26,6 +26,8 @@ pub enum Optimizer {
     Muon(Muon),
     /// Adam, at the owners.
     OwnersAdam(OwnersAdam),
+    /// Not trained: by how much the epoch's batches have changed each integer of the next tensor, and then its flag.
+    Changes,
 }
 
 /// With no `steps` and no caution this is AdamW.
@@ -62,7 +64,7 @@ impl Default for Moments {
 impl Optimizer {
     /// Whether its part of an update is a true gradient.
     pub fn takes_gradients(&self) -> bool {
-        !matches!(self, Self::Flag | Self::Average(_))
+        !matches!(self, Self::Flag | Self::Changes | Self::Average(_))
     }
 
     /// How its steps are sent, if it runs at the owners.
@@ -76,7 +78,9 @@ impl Optimizer {
     /// The settings of its moving averages, if it has Adam's in its slots.
     pub fn moments(&self) -> Option<Moments> {
         match *self {
-            Self::Sgd { .. } | Self::Flag | Self::Average(_) | Self::Muon(_) | Self::OwnersAdam(_) => None,
+            Self::Sgd { .. } | Self::Flag | Self::Changes | Self::Average(_) | Self::Muon(_) | Self::OwnersAdam(_) => {
+                None
+            }
             Self::AdamW(moments) | Self::Lamb(moments) | Self::Lookahead(Lookahead { moments, .. }) => Some(moments),
         }
     }
@@ -84,7 +88,12 @@ impl Optimizer {
     /// The values that a state keeps for each parameter, under PyTorch's names for them.
     pub fn slots(&self) -> &'static [&'static str] {
         match *self {
-            Self::Sgd { momentum: 0.0 } | Self::Flag | Self::Average(_) | Self::Muon(_) | Self::OwnersAdam(_) => &[],
+            Self::Sgd { momentum: 0.0 }
+            | Self::Flag
+            | Self::Changes
+            | Self::Average(_)
+            | Self::Muon(_)
+            | Self::OwnersAdam(_) => &[],
             Self::Sgd { .. } => &["momentum_buffer"],
             Self::AdamW(_) | Self::Lamb(_) => &["exp_avg", "exp_avg_sq"],
             // Not PyTorch's name, since PyTorch would take the root of a negative value.
@@ -129,7 +138,7 @@ impl ParameterGroup {
         is_amount(self.weight_decay)
             && is_amount(self.rate_scale)
             && match self.optimizer {
-                Optimizer::Flag | Optimizer::Average(_) => true,
+                Optimizer::Flag | Optimizer::Changes | Optimizer::Average(_) => true,
                 Optimizer::Sgd { momentum } => is_share(momentum),
                 Optimizer::AdamW(moments) | Optimizer::Lamb(moments) => are_moments(moments),
                 Optimizer::Lookahead(Lookahead { moments, steps, .. }) => {

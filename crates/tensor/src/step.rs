@@ -67,6 +67,7 @@ impl Model {
         let rate_before = if is_first { 0.0 } else { self.rate(number - 1) };
 
         let mut flag = 0.0;
+        let mut changes = None;
         for tensor in &self.tensors()[first_tensor..] {
             if left == 0 {
                 break;
@@ -93,7 +94,14 @@ impl Model {
                     walk.subtract((rate * group.weight_decay) as f32, self.largest_move(tensor, number), len);
                 }
                 Optimizer::Flag => flag = walk.flag(),
-                Optimizer::Average(dtype) => walk.average(flag, dtype, len),
+                Optimizer::Changes => {
+                    changes = Some((1..len).map(|_| walk.flag()).collect::<Vec<_>>());
+                    flag = walk.flag();
+                }
+                Optimizer::Average(dtype) => match changes.take() {
+                    Some(changes) => walk.average_integers(flag, &changes),
+                    None => walk.average(flag, dtype, len),
+                },
             }
         }
         finite(band.state(), walk.planes.into_iter().flat_map(Editor::finish).collect())
@@ -151,7 +159,7 @@ impl Walk<'_> {
         }
     }
 
-    /// A flag's value in the update. In the state it stays zero.
+    /// A flag's next value in the update. In the state it stays zero.
     fn flag(&mut self) -> f32 {
         self.planes[0].edit(1);
         self.update.take(1)[0]
@@ -161,6 +169,12 @@ impl Walk<'_> {
         while left > 0 {
             let len = next_block(&mut left, [self.planes[0].ahead()]);
             buffers::average(self.planes[0].edit(len), self.update.take(len), flag, dtype);
+        }
+    }
+
+    fn average_integers(&mut self, flag: f32, changes: &[f32]) {
+        for &change in changes {
+            buffers::average_integer(&mut self.planes[0].edit(1)[0], self.update.take(1)[0], change, flag);
         }
     }
 

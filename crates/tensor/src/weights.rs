@@ -42,6 +42,8 @@ const BASE_KEY: &str = "swarmstep.base";
 const BASE_TENSOR: &str = "__unsaved__.__base__";
 /// The name of one of the fixed tensors that the file leaves out.
 const LACKS_KEY: &str = "swarmstep.lacks";
+/// In a whole state, an integer buffer that has fractions is there again as `f32`, with this in front of its name.
+const UNROUNDED_PREFIX: &str = "__unrounded__.";
 /// The rule that made the slots, with its settings.
 const RULE_KEY: &str = "swarmstep.rule";
 /// `[[beta1, beta2]]`: those of each parameter group that has them.
@@ -67,6 +69,7 @@ pub struct Weights<'a> {
     pub epoch: Option<u64>,
     /// What its metadata says under [`RESUME_KEY`].
     pub resumes: bool,
+    unrounded: BTreeMap<String, Values<'a>>,
     /// What its metadata says under [`SETTINGS_KEY`].
     pub settings: Option<String>,
     /// One of the model's tensors that it lacks, if it is an export of only what its run changes.
@@ -180,6 +183,7 @@ impl<'a> Weights<'a> {
             tensors.insert(name, Values { dtype, shape, bytes: view.data().into() });
         }
         let slots: BTreeMap<_, _> = tensors.extract_if(.., |name, _| name.starts_with(SLOT_PREFIX)).collect();
+        let unrounded = tensors.extract_if(.., |name, _| name.starts_with(UNROUNDED_PREFIX)).collect();
         let count = |key| Ok::<_, Error>(entry::<Option<u64>>(&metadata, key)?.or(entry(&metadata, STEPS_KEY)?));
         let (optimizer, schedule, betas) =
             (count(OPTIMIZER_STEPS_KEY)?, count(SCHEDULE_STEPS_KEY)?, entry(&metadata, BETAS_KEY)?);
@@ -209,7 +213,20 @@ impl<'a> Weights<'a> {
             schedule_steps: schedule,
             epoch,
             resumes,
+            unrounded,
         })
+    }
+
+    /// A tensor, with the fractions that its integers had in a run, unless somebody has changed it since.
+    fn unrounded(&self, name: &str) -> Option<&Values<'a>> {
+        let rounded = self.tensors.get(name)?;
+        let rounds_to_it = |exact: &&Values| {
+            let mut bytes = Vec::new();
+            let values = exact.bytes.chunks_exact(exact.dtype.bytes()).filter_map(|it| exact.dtype.widen(it));
+            values.for_each(|value| rounded.dtype.narrow(value, &mut bytes));
+            bytes == *rounded.bytes
+        };
+        self.unrounded.get(&format!("{UNROUNDED_PREFIX}{name}")).filter(rounds_to_it).or(Some(rounded))
     }
 
     /// The state in which `model` begins with these weights, and with the optimizer's slots or else zeros. No value is
@@ -218,29 +235,31 @@ impl<'a> Weights<'a> {
         let places: Vec<Place> = model.places().into_iter().filter(|place| place.tied_to.is_none()).collect();
         let of_kind = |kind| places.iter().filter(move |place| place.kind == kind);
         let lens = |first: u32| (first..).map(|index| model.state_chunk_len(index));
-        let parameters = cut(&self.tensors, of_kind(Kind::Trained), lens(0))?;
-        let fixed = cut(&self.tensors, of_kind(Kind::Fixed), [model.fixed_values() as usize].into_iter())?;
+        let parameters = cut(|name| self.unrounded(name), of_kind(Kind::Trained), lens(0))?;
+        let fixed =
+            cut(|name| self.tensors.get(name), of_kind(Kind::Fixed), [model.fixed_values() as usize].into_iter())?;
         let state = model.initial_state_with(parameters, fixed.first().map_or(&[], Chunk::values));
         let mut state = state.expect("each tensor has the model's shape, and is finite");
         if let Some(optimizer) = &self.optimizer {
-            let slots = cut(&optimizer.slots, of_kind(Kind::Slot), lens(model.gradient_chunks()))?;
+            let slots = cut(|name| optimizer.slots.get(name), of_kind(Kind::Slot), lens(model.gradient_chunks()))?;
             state[model.gradient_chunks() as usize..].iter_mut().zip(slots).for_each(|(zeros, slot)| *zeros = slot);
         }
         Ok(state)
     }
 }
 
-/// The values that `tensors` has for `places`, end to end, in chunks of these lengths.
+/// The values that `find` gives for `places`, end to end, in chunks of these lengths.
 fn cut<'a>(
-    tensors: &BTreeMap<String, Values>,
+    find: impl Fn(&str) -> Option<&'a Values<'a>>,
     places: impl Iterator<Item = &'a Place>,
     mut lens: impl Iterator<Item = usize>,
 ) -> Result<Vec<Chunk>, Error> {
     let (mut chunks, mut chunk, mut len) = (Vec::new(), Vec::new(), 0);
     for Place { name, shape, kind, .. } in places {
-        let flag = Values { dtype: Dtype::U8, shape: Vec::new(), bytes: Cow::Borrowed(&[0]) };
-        let found = if name.starts_with(FLAG_PREFIX) { Some(&flag) } else { tensors.get(name) };
-        let found = found.filter(|found| found.shape == *shape);
+        let zeros = || vec![0; shape.iter().product::<u64>() as usize].into();
+        let flag =
+            name.starts_with(FLAG_PREFIX).then(|| Values { dtype: Dtype::U8, shape: shape.clone(), bytes: zeros() });
+        let found = flag.as_ref().or(find(name)).filter(|found| found.shape == *shape);
         let Values { dtype, bytes, .. } = found.ok_or_else(|| Error::Missing(name.clone()))?;
         for value in bytes.chunks_exact(dtype.bytes()).map(|bytes| dtype.widen(bytes)) {
             if chunk.is_empty() {
@@ -274,7 +293,7 @@ pub enum Slots {
     Without,
     /// The same with one name for each tied tensor, as `safetensors.torch.load_model` wants them.
     WithoutAliases,
-    /// Only the names whose values a run changes, such as an adapter's.
+    /// Only the names whose values a run changes, and the frozen parts of an adapter.
     WithoutFixed,
     /// A whole state whose slots are zeros: a `state_dict`, and the buffers that are in none.
     Zeros,
@@ -286,10 +305,22 @@ impl Slots {
     /// The indices of the chunks of a state that [`write()`] reads.
     pub fn chunks(self, model: &Model) -> impl Iterator<Item = u32> + use<> {
         let slots = model.gradient_chunks()..model.plane_start(FIXED_PLANE) as u32;
-        let has_base = model.fixed().iter().any(|fixed| fixed.name == BASE_TENSOR);
-        let end = if self == Self::WithoutFixed && !has_base { slots.start } else { model.state_chunks() };
+        let needs_no_fixed = self == Self::WithoutFixed && frozen_in_adapter(model).is_empty();
+        let end = if needs_no_fixed { slots.start } else { model.state_chunks() };
         (0..end).filter(move |index| self == Self::With || !slots.contains(index))
     }
+}
+
+/// The fixed tensors that are no part of the base, such as the random half of LoRA-FA.
+///
+/// If the run has a hash for its base, all are. Otherwise they are those beside a `base_layer`, as peft names the layer
+/// that an adapter wraps.
+fn frozen_in_adapter(model: &Model) -> BTreeSet<&str> {
+    let names = || model.fixed().iter().map(|fixed| &*fixed.name);
+    let has_no_base = names().any(|name| name == BASE_TENSOR);
+    let wrappers: BTreeSet<&str> = names().filter_map(|name| Some(name.split_once("base_layer.")?.0)).collect();
+    let is_beside = |name: &str| !name.contains("base_layer.") && wrappers.iter().any(|it| name.starts_with(it));
+    names().filter(|name| has_no_base || is_beside(name)).collect()
 }
 
 /// Writes a state's weights, and flushes. Of `state` it reads only
@@ -306,9 +337,12 @@ pub fn write(
         return Err(checkpoint::Error::AnotherModel);
     }
     let mut places = model.places();
-    let fixed: BTreeSet<String> = places.iter().filter(|it| it.kind == Kind::Fixed).map(|it| it.name.clone()).collect();
+    let adapter = frozen_in_adapter(model);
+    let is_base =
+        |it: &&Place| it.kind == Kind::Fixed && !adapter.contains(&**model.aliases().get(&it.name).unwrap_or(&it.name));
+    let base: BTreeSet<String> = places.iter().filter(is_base).map(|it| it.name.clone()).collect();
     let is_written = |name: &str| match slots {
-        Slots::WithoutFixed if fixed.contains(name) => false,
+        Slots::WithoutFixed if base.contains(name) => false,
         Slots::With => !name.starts_with(FLAG_PREFIX),
         Slots::Zeros => ![FLAG_PREFIX, SLOT_PREFIX].iter().any(|prefix| name.starts_with(prefix)),
         Slots::Without | Slots::WithoutAliases | Slots::WithoutFixed => {
@@ -317,7 +351,7 @@ pub fn write(
     };
     let fixed: Vec<&String> = model.fixed().iter().map(|fixed| &fixed.name).filter(|name| is_written(name)).collect();
     let tied: BTreeMap<_, _> = model.aliases().iter().filter(|(alias, _)| is_written(alias)).collect();
-    let averaged: Vec<&String> = model.averaged().map(|buffer| &buffer.name).collect();
+    let averaged: Vec<&String> = model.averaged().map(|buffer| &buffer.name).filter(|name| is_written(name)).collect();
     metadata.insert(FIXED_KEY.into(), serde_json::json!(fixed).to_string());
     metadata.insert(TIED_KEY.into(), serde_json::json!(tied).to_string());
     if !averaged.is_empty() {
@@ -340,6 +374,15 @@ pub fn write(
     metadata.insert("format".into(), "pt".into());
 
     places.retain(|place| is_written(&place.name) && (slots != Slots::WithoutAliases || place.tied_to.is_none()));
+    if matches!(slots, Slots::With | Slots::Zeros) {
+        let has_fractions =
+            |it: &&Place| !it.dtype.is_float() && it.pieces(state).flatten().any(|value| value.fract() != 0.0);
+        for mut place in Vec::from_iter(places.iter().filter(has_fractions).cloned()) {
+            place.name.insert_str(0, UNROUNDED_PREFIX);
+            place.dtype = Dtype::F32;
+            places.push(place);
+        }
+    }
     // With the widest types first, every value is aligned.
     places.sort_by_key(|place| std::cmp::Reverse(place.dtype.bytes()));
     let mut writer = BufWriter::new(writer);

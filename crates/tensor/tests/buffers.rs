@@ -59,3 +59,29 @@ fn a_buffer_without_its_flag_or_before_a_parameter_is_refused() {
         assert_eq!(bad.validate(), Err(ModelError::Buffers), "{order:?}");
     }
 }
+
+/// Three integers after a step in which the batches' mean values and mean changes are these.
+fn counted(before: [f32; 3], means: [f32; 3], changes: [f32; 3], chunk_len: usize) -> Vec<f32> {
+    let mut tensors = vec![Tensor::new("weight", &[1], 0)];
+    let mut groups = vec![ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 })];
+    buffers::append_integers(&mut tensors, &mut groups, "counts", &[3], Dtype::I64);
+    let model = Model::new(tensors, groups, Schedule::constant(0.1)).with_chunk_len(chunk_len);
+    model.validate().unwrap();
+    let state = model.initial_state(model.cut(&[&[0.0; 5][..], &before].concat())).unwrap();
+    let update: Vec<f32> = [&[0.0][..], &changes, &[1.0], &means].concat().iter().map(|it| it / 4.0).collect();
+    let next = model.step(&state, &model.cut(&update), 1).unwrap();
+    next.iter().flat_map(|chunk| chunk.values()).copied().skip(5).collect()
+}
+
+#[test]
+fn integers_are_exact_though_their_mean_is_not_and_keep_their_fractions() {
+    for chunk_len in 1..=8 {
+        let next = counted([9e6, 9e6, 0.0], [8_999_998.0, 9_000_003.0, 0.125], [1.0, 0.0, 0.125], chunk_len);
+        assert_eq!(next, [9_000_001.0, 9e6, 0.125]);
+    }
+}
+
+#[test]
+fn an_integer_that_batches_of_two_states_have_set_is_set_once() {
+    assert_eq!(counted([3.0, 0.0, 5.0], [3.0, 0.0, 4.0], [3.0, -1.0, 0.0], 8), [3.0, 0.0, 5.0]);
+}

@@ -82,6 +82,8 @@ class Sketch:
     nonzero: int = 0
     bits: int = min(ROUNDING)
     """Those of the narrowest type's mantissa that holds all values."""
+    is_borderline: bool = False
+    """Whether the same rows could give a neighbouring exponent, if they were rounded otherwise."""
 
     def add(self, piece: Ragged, numbers: Indices) -> None:
         values = piece.values.astype(np.float64, copy=False)
@@ -163,7 +165,8 @@ class Sample:
         sizes = np.abs(np.concatenate(self.parts[name]))
         sizes = sizes[np.isfinite(sizes) & (sizes > 0)]
         usual = np.quantile(sizes, 0.5, method="lower") if len(sizes) else 1
-        return Sketch(min(max(round(math.log2(usual)), -500), 500))
+        is_borderline = abs(math.log2(usual) % 1 - 0.5) <= 2 * max(ROUNDING.values())
+        return Sketch(min(max(round(math.log2(usual)), -500), 500), is_borderline=is_borderline)
 
     def spread(self, name: str, exponent: int) -> float:
         """About how far a value moves, in a sketch's measure, if the rows are put in another order."""

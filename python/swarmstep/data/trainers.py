@@ -1,6 +1,6 @@
 """In a run without a fingerprint, trainers compare a digest of their rows with each other's.
 
-Nobody waits for more than a moment, and a digest that cannot be compared counts for nothing. A volunteer is refused if
+Nobody waits for more than a moment, and a digest that cannot be compared brings a warning. A volunteer is refused if
 others agree with each other and outnumber its side. The organiser breaks a tie. So one volunteer with other rows gets
 nobody else refused.
 """
@@ -60,6 +60,10 @@ def digest_of(data: Sized) -> Digest | None:
         form = [len(data), is_scalar, part.sketch is not None]
         if facts := part.publish(SKETCH_SUMS):
             digest[name] = facts | {"form": form} | ({"values": part.sketch.nonzero} if part.sketch else {})
+            if part.sketch and not part.sketch.is_borderline:
+                digest[name]["firm"] = 1
+            if part.rewrites and paths.may_share_other_text(sample.texts(name)):
+                digest[name]["prose"] = 1
     return digest or None
 
 
@@ -71,21 +75,30 @@ def _part(sample: Sample, name: str) -> Part:
 
 def agree(ours: Digest, theirs: Digest) -> bool | None:
     """Whether two digests are of the same rows, or `None` if they have nothing to compare. Either may be malformed."""
-    try:
-        verdicts = {_parts_agree(part, theirs[name]) for name, part in ours.items() if name in theirs} - {None}
-    except (AttributeError, ArithmeticError, LookupError, TypeError, ValueError):
-        return None
+    verdicts = _verdicts(ours, theirs) - {None}
     return all(verdicts) if verdicts else None
+
+
+def _verdicts(ours: Digest, theirs: Digest) -> set[bool | None]:
+    """Those on the parts that both digests have."""
+    try:
+        return {_parts_agree(part, theirs[name]) for name, part in ours.items() if name in theirs}
+    except (AttributeError, ArithmeticError, LookupError, TypeError, ValueError):
+        return set()
 
 
 def _parts_agree(ours: dict[str, Any], theirs: dict[str, Any]) -> bool | None:
     if {ours["root"], *ours.get("rewritten", [])} & {theirs["root"], *theirs.get("rewritten", [])}:
-        return True
+        # What was left out as a folder may have been other text.
+        return None if ours["root"] != theirs["root"] and ("prose" in ours or "prose" in theirs) else True
     if ours["form"] != theirs["form"]:
         return None
     if "sketch" not in ours or "sketch" not in theirs:
         return False if "values" not in ours else None
     a, b = ours["sketch"], theirs["sketch"]
+    if a["exponent"] != b["exponent"] and ours["values"] == theirs["values"] and ("firm" in ours or "firm" in theirs):
+        # Rounding has neither moved a firm exponent nor made a value zero, so the same places have other rows.
+        return False
     if (a["exponent"], len(a["sums"])) != (b["exponent"], len(b["sums"])):
         # Rounding can tip either of these over, by one.
         return None if abs(a["exponent"] - b["exponent"]) <= 1 else False
@@ -118,7 +131,7 @@ class TrainersCheck:
         self._digests_made = 0
         self._review_at = 0.0
         self._refusal: str | None = None
-        self._has_warned = False
+        self._has_warned = self._has_doubted = False
 
     def prepare(self, data: Sized) -> None:
         """Others can compare with this data from now on, unless it is refused."""
@@ -152,7 +165,9 @@ class TrainersCheck:
         if self._digest is None:
             return
         own_name, texts = node.row_digests()
-        overruling, differing = judge(own_name, self._digest, [(name, _parse(text)) for name, text in texts])
+        others = [(name, _parse(text)) for name, text in texts]
+        overruling, differing = judge(own_name, self._digest, others)
+        unsure = sorted({name for name, it in others if _verdicts(self._digest, it) != {True}})
         # A refused peer shows nothing, so that those who come one by one with the same wrong rows never add up.
         node.show_row_digest(None if overruling else json.dumps(self._digest, separators=(",", ":")))
         if overruling:
@@ -165,6 +180,13 @@ class TrainersCheck:
             warnings.warn(
                 f"the rows of {', '.join(differing[:3])} differ from yours, and the run has no fingerprint to say "
                 "whose are right: every peer needs the organiser's data in the same order, or rows may count twice",
+                stacklevel=5,
+            )
+        elif unsure and not differing and not self._has_doubted:
+            self._has_doubted = True
+            warnings.warn(
+                f"the rows of {', '.join(unsure[:3])} could not be compared with yours, and the run has no "
+                "fingerprint: every peer needs the organiser's data in the same order, or rows may count twice",
                 stacklevel=5,
             )
 

@@ -166,7 +166,8 @@ impl Recipe {
         let tensors::Sorted { trained, averaged, fixed, fixed_by_weights } = tensors::sort(&file, &weights, &aliases)?;
         let lay_out = |(mut tensors, mut groups)| {
             for Fixed { name, shape, dtype } in &averaged {
-                buffers::append(&mut tensors, &mut groups, name, shape, *dtype);
+                let append = if dtype.is_float() { buffers::append } else { buffers::append_integers };
+                append(&mut tensors, &mut groups, name, shape, *dtype);
             }
             let new = if file.optimizer.is_muon() { Model::in_shard_order } else { Model::new };
             new(tensors, groups, schedule).with_fixed(fixed.clone())
