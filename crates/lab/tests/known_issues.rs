@@ -2,7 +2,8 @@
 
 use swarmstep_lab::record::{Digest, Entry, Line};
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Options, Played};
+use swarmstep_lab::sim::{self, Intervention, Options, Played};
+use swarmstep_protocol::Change;
 
 pub const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
 
@@ -310,4 +311,23 @@ fn no_peer_serves_ten_times_the_lookups_of_the_median_one() {
 #[test]
 fn a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery() {
     assert_eq!(swarmstep_lab::fuzz::Case::draw(140_001_062).play().1, None);
+}
+
+/// The four would need 20 s for a state each.
+#[test]
+#[should_panic(expected = "known issue LATE 113")]
+fn peers_fetch_one_state_in_place_of_larger_updates_from_before_a_change_of_codec() {
+    let run = "target_samples = 300, padding_mb = 4.2, checkpoint_every = 100, codec = 'f32'";
+    let classes = [
+        "{ name = 'server', count = 1, samples_per_s = 20, up_mbit = 7 }",
+        "{ name = 'hidden', count = 0, spare = 4, samples_per_s = 1, up_mbit = 35, reachable = false }",
+    ];
+    let change = Change::Codec("rot1-1".parse().unwrap());
+    let options =
+        Options { interventions: vec![(62.0, Intervention::Amend { change, ahead: 1 })], ..Options::default() };
+    for played in plays_of(3, run, &classes.map(String::from), "{ at_s = 95, do = 'join', count = 4 }", 260, options) {
+        let catch_up_s = &played.report.catch_up_s;
+        assert_eq!(catch_up_s.count, 4, "{}", played.report);
+        assert!(catch_up_s.max < 45.0, "known issue LATE 113: it took {:.0} s", catch_up_s.max);
+    }
 }

@@ -12,6 +12,16 @@ fn play(seed: u64, text: &str, options: &Options) -> Played {
     played
 }
 
+fn play_with_no_fault_but_late_saves(text: &str) -> Played {
+    let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
+    let report = &played.report;
+    let is_late_save = |evidence: &str| evidence.contains("nothing was saved within a minute");
+    let has_no_other_fault =
+        report.violations.iter().all(|it| is_late_save(&it.evidence)) && report.events_missed.is_empty();
+    assert!(played.halt.is_none() && report.first_epoch_s.is_some() && has_no_other_fault, "{text}: {report}");
+    played
+}
+
 /// The host meets the target by itself, so each round has a draft before anybody checks in.
 #[test]
 fn a_swarm_that_always_has_a_draft_still_skips_to_the_epoch_of_a_peer_that_was_ahead() {
@@ -70,11 +80,14 @@ fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
         run = { target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 10 }
         class = [{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 },
                  { name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }]";
+    let mut late_saves = 0;
     let musters = (1..=12).any(|seed| {
-        let played = play(seed, text, &Options::default());
+        let played = play_with_no_fault_but_late_saves(&format!("seed = {seed}\n{text}"));
+        late_saves += played.report.violations.len();
         played.lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
     });
     assert!(!musters, "known issue LATE 8: healthy rounds were given up");
+    assert_eq!(late_saves, 0, "that is LATE 16");
 }
 
 /// Undisturbed, an epoch takes 16 s. One peer in six is away at any moment.
@@ -187,11 +200,7 @@ fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
             class = [{{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 }},
                      {{ name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }}]"
         );
-        let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
-        let report = &played.report;
-        let is_late_save = |evidence: &str| evidence.contains("nothing was saved within a minute");
-        let has_no_other_fault = report.violations.iter().all(|it| is_late_save(&it.evidence));
-        assert!(played.halt.is_none() && report.first_epoch_s.is_some() && has_no_other_fault, "seed {seed}: {report}");
+        let report = play_with_no_fault_but_late_saves(&text).report;
         assert!(report.violations.is_empty(), "known issue LATE 16: seed {seed}: {report}");
     }
 }

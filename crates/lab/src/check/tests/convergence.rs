@@ -15,6 +15,19 @@ pub(super) fn leave_r_behind(last_epoch: u64) -> Script {
 }
 
 #[test]
+#[should_panic(expected = "known issue CHECK 100")]
+fn a_peer_is_not_blamed_for_taking_a_skip_a_moment_after_the_others() {
+    let mut script = clean();
+    let skipped = Entry::CaughtUp { epoch: 7, seal: seal("a7"), state: state("a3"), backed: true };
+    script.seal(80.0, Sealed::skip(7, seal("a7"), seal("a3"), 3, state("a3")));
+    script.all(80.1, &["p", "q"], skipped.clone());
+    script.add(80.2, "r", skipped);
+    let found = check(&script.record());
+    assert!(found.iter().all(|it| it.evidence.contains("is at epoch 3 while")), "{found:?}");
+    assert!(found.is_empty(), "known issue CHECK 100: the checker compares numbers, and not seals");
+}
+
+#[test]
 fn a_straggler_is_caught_once_the_calm_has_lasted_a_minute() {
     let mut script = leave_r_behind(9);
     script.add(25.0, "spare", Entry::Offline { how: Exit::Kill });
