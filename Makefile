@@ -8,7 +8,7 @@ export SWARMSTEP_UPNP := 0
 export SWARMSTEP_DHT := 0
 
 .PHONY: demo check test outside bugs planted audit lock
-.PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick test-upgrade
+.PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick test-upgrade test-open-bugs
 
 SIDE_BY_SIDE := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 NEXTEST := cargo nextest run --locked --workspace
@@ -30,6 +30,7 @@ check:
 test:
 	@.ci/toolchain fmt clippy nextest browser patch strace python routers
 	@$(SIDE_BY_SIDE) lint test-real-time test-virtual-time test-docs test-python test-upgrade
+	@$(MAKE) --no-print-directory test-open-bugs
 
 build:
 	cargo build --locked --workspace --all-targets
@@ -64,6 +65,11 @@ test-python: build venv
 	$(DEVELOP)
 	.venv/bin/python -m pytest --quiet --numprocesses $(PYTEST_JOBS) --dist worksteal
 	. .venv/bin/activate && python .ci/smoke.py
+
+# The scripts of the open bugs, as expected failures. They come last, so that they starve no other test.
+test-open-bugs: venv
+	$(DEVELOP)
+	.venv/bin/python -m pytest --quiet -rfsX --numprocesses $(PYTEST_JOBS) --dist worksteal python/tests/open_bugs.py
 
 # Real clients under faults, held against the promises. See outside/README.md.
 outside:

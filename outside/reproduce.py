@@ -22,9 +22,38 @@ ISOLATED = ["unshare", "-rnm", "sh", "-c", 'ip link set lo up && exec "$@"', "sh
 SETTINGS = {"SWARMSTEP_UPNP": "0", "SWARMSTEP_DHT": "0", "PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
 
 
+def open_scripts() -> list[Path]:
+    return [it for it in sorted(SCRIPTS.glob("open/*.py")) if not it.name.startswith("rig_")]
+
+
+def bug_of(script: Path) -> str:
+    return "-".join(script.name.split("_")[:2])
+
+
 def reproductions() -> list[list[str]]:
     lines = (SCRIPTS / "reproductions.txt").read_text().splitlines()
-    return [line.split() for line in lines if not line.startswith("#")]
+    still_open = [[bug_of(it), str(it.relative_to(SCRIPTS))] for it in open_scripts()]
+    return [line.split() for line in lines if not line.startswith("#")] + still_open
+
+
+def play(command: list[str], log: Path) -> int | None:
+    """Gives the exit code, or `None` if it ran out of time. None of its processes is left."""
+    with log.open("w") as output, tempfile.TemporaryDirectory() as scratch:
+        process = subprocess.Popen(
+            command,
+            stdin=subprocess.DEVNULL,
+            stdout=output,
+            stderr=output,
+            env=os.environ | SETTINGS | {"TMPDIR": scratch, "XDG_STATE_HOME": scratch, "SWARMSTEP_HOME": scratch},
+            start_new_session=True,
+        )
+        with suppress(subprocess.TimeoutExpired):
+            process.wait(LIMIT_S)
+        code = process.returncode
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+    return code
 
 
 def passes(row: list[str], out: Path) -> bool:
@@ -36,21 +65,7 @@ def passes(row: list[str], out: Path) -> bool:
     else:
         command = [*ISOLATED, str(SCRIPTS / first), *arguments]
     log, began = out / f"{name}.log", time.monotonic()
-    with log.open("w") as output, tempfile.TemporaryDirectory() as scratch:
-        process = subprocess.Popen(
-            command,
-            stdin=subprocess.DEVNULL,
-            stdout=output,
-            stderr=output,
-            env=os.environ | SETTINGS | {"TMPDIR": scratch, "XDG_STATE_HOME": scratch},
-            start_new_session=True,
-        )
-        with suppress(subprocess.TimeoutExpired):
-            process.wait(LIMIT_S)
-        verdict = {0: "passes", None: "TIMED OUT"}.get(process.returncode, "FAILS")
-        with suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-        process.wait()
+    verdict = {0: "passes", None: "TIMED OUT"}.get(play(command, log), "FAILS")
     if verdict == "passes":
         shutil.rmtree(out / name, ignore_errors=True)
     lines = log.read_text(errors="replace").strip().splitlines()

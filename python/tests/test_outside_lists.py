@@ -24,6 +24,8 @@ def test_sets_and_reproductions_name_only_cases_and_checks_that_exist():
 
 
 def test_every_script_is_listed_under_the_bug_that_its_name_begins_with():
-    listed = {script: bug for bug, script, *_ in reproductions() if script != "--case"}
+    listed = {
+        script: bug for bug, script, *_ in reproductions() if script != "--case" and not script.startswith("open")
+    }
     scripts = [it.name for it in SCRIPTS.glob("*.py") if not it.name.startswith("rig_")]
     assert listed == {it: "-".join(it.split("_")[:2]) for it in scripts}

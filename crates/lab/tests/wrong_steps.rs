@@ -59,19 +59,13 @@ fn a_sole_decider_seals_no_state_that_it_has_miscalculated() {
 #[test]
 #[should_panic(expected = "known issue WRONG 163")]
 fn a_sole_decider_seals_no_state_that_it_has_miscalculated_alike_twice() {
-    let text = "seed = 1
-        duration_s = 60
-        run = { target_samples = 30, padding_mb = 0, padding_optimizer = 'muon', codec = 'f32', checkpoint_every = 10, staleness = 0 }
-        class = [{ name = 'open', count = 1, samples_per_s = 3.0 },
-                 { name = 'nat', count = 1, samples_per_s = 3.0, reachable = false }]";
-    let mischief = vec![Mischief { trick: Trick::WrongStep, machines: vec![0], during_s: 20.0..40.0 }];
-    let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options { mischief, ..Options::default() });
-    assert!(
-        played.halt.is_none() && played.report.passed(),
-        "known issue WRONG 163: {:?} {}",
-        played.halt,
-        played.report
-    );
+    for other in 0..300 {
+        let mut case = Case::draw(1_000_000_106);
+        case.add_wrong_steps();
+        case.scenario.seed += other;
+        let halt = format!("{:?}", case.play().0.halt);
+        assert!(!halt.contains("is damaged, and was used"), "known issue WRONG 163: {halt}");
+    }
 }
 
 #[test]

@@ -1,0 +1,61 @@
+"""Plays the open bugs' scripts on real peers, as expected failures. `make test-open-bugs` runs this file.
+
+It is kept apart from the other tests, since each would starve the other. A script exits with 1 while its bug shows,
+with 0 if it does not, and with 2 if it could not set itself up.
+"""
+
+import pytest
+from runs import KnownIssue
+
+from outside.reproduce import ISOLATED, bug_of, open_scripts, play
+
+# What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
+EVIDENCE = {
+    "lost-19": "the saved history now lacks epochs",
+    "wrong-128": "the faulty and the sound trainer counted",
+    "wrong-300": "2 of 5 trainers are faulty",
+    "wrong-138": "do not take Muon's step",
+    "wrong-301": "BUG",
+    "wrong-140": "batches in no seal",
+    "wrong-302": "BUG",
+    "hang-303": "BUG",
+    "hang-127": "130 s after the restart",
+    "hang-128": "states free",
+    "hang-129": "the DHT lacks the new address",
+    "hang-130": "still split",
+    "hang-108": "steps before the amendment",
+    "hang-131": "still runs 40 s after SIGTERM",
+    "hang-132": "memory grew by",
+    "hang-133": "handovers.log grew",
+    "hang-134": "it has no vote",
+    "late-100": "rows repeat once",
+    "late-101": "parameters_changed",
+    "late-102": "had an epoch over",
+    "late-110": "after its router came back",
+    "late-111": "NOT_AUTHORIZED",
+    "late-112": "epochs behind it",
+    "late-304": "BUG",
+    "late-305": "BUG",
+    "late-306": "MB",
+}
+# These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
+ALWAYS_SHOWN = {"wrong-138", "late-100"}
+
+
+def expected_to_fail(script):
+    bug = bug_of(script)
+    return pytest.param(
+        script, id=bug, marks=pytest.mark.xfail(raises=KnownIssue, strict=bug in ALWAYS_SHOWN, reason=bug)
+    )
+
+
+@pytest.mark.parametrize("script", [expected_to_fail(it) for it in open_scripts()])
+def test_the_bug_does_not_show(script, tmp_path):
+    code = play([*ISOLATED, str(script)], tmp_path / "log")
+    said = (tmp_path / "log").read_text(errors="replace").strip()
+    last_line = said.rpartition("\n")[2]
+    if code == 1 and EVIDENCE[bug_of(script)] in last_line:
+        raise KnownIssue(last_line)
+    if code == 2 and bug_of(script) not in ALWAYS_SHOWN:
+        pytest.skip(f"its peers did not get into the position that the bug needs: {last_line}")
+    assert code == 0, said[-4000:]
