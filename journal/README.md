@@ -123,4 +123,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [watching-and-crediting](watching-and-crediting.md) | how held-out losses spread, which norm is shown, and lists of volunteers |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [limits-of-any-system](limits-of-any-system.md) | which bugs no design can mend, and how the lab recovers and checks warrants |
+| [a-new-organiser](a-new-organiser.md) | all the organiser's commands on one run, from the guides alone |
+| [a-new-users-trial](a-new-users-trial.md) | what a new user met, from the install on |
+| [a-strangers-review](a-strangers-review.md) | following the promises into the code |
+| [unreleased-work](unreleased-work.md) | why CI failed after 31daad28, and what was taken from that work |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

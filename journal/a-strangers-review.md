@@ -2,6 +2,7 @@
 
 On 2027-01-08 a model that had written none of the code, and had not seen it, followed [the promises](../docs/promises.md) into the code at 31daad28.
 It read each function that the table names as keeping a promise, and checked that each named test exists. It read few of those tests, and ran none.
+The changes in the table's column "now" are only in [the unreleased work](unreleased-work.md).
 
 **Every link of the promises and of the architecture led to what it names.** The code that keeps 1a to 1c, 2a, 2b, 3a to 3f, 4b, 5a and 8a is short, and shows its promise at first reading.
 No bug in it was found. For 4a and 8b the table names whole files or state machines, so only their tests can convince.

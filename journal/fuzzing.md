@@ -378,6 +378,8 @@ What is left: the mark of a guest, or of a running peer whose cut has only just 
 
 ## Three seeds that amendments left untraced
 
+This section and the next are of [the unreleased work](unreleased-work.md). Its fixes to the peers were taken, and its changes to the checker were not.
+
 They failed at 1f264f75, and pass on later code by chance. So we built that commit again, traced them there, and applied each fix there. All three then passed.
 
 ### A lower epoch: seed 1000000000568

@@ -641,6 +641,7 @@ Of Muon's exact step, the coded one has 0.73 with `1bit+`, 0.66 with `1of4+`, an
 
 ## From 31daad28 to e41b91c9
 
+The builds after 31daad28 are of [the unreleased work](unreleased-work.md).
 On 2027-01-08 and 09, by a model that wrote none of the product. The builds were optimised development builds, and storms lasted 90 s.
 **No run lost a save or a confirmed amendment, lowered an epoch, or had a wrong update.** WRONG 9 still shows.
 

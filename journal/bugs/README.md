@@ -1,7 +1,7 @@
 # The bugs
 
-One page for each, worst kind first. Most were found in a review of b89677d. A bug is *narrowed* if part of it is left. Whatever is left has a test that is
-expected to fail, and a line among [the known issues](../../docs/limits.md). It is *a limit* if no system could mend the rest, and then has a passing test of what does hold. `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
+One page for each, worst kind first. Most of the first were found in a review of b89677d, and those from 100 on by independent tests of 31daad28. A bug is *narrowed* if part of it is left. Whatever is left has a test that is
+expected to fail, and a line among [the known issues](../../README.md#known-issues). It is *a limit* if no system could mend the rest, and then has a passing test of what does hold. `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
 
 Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](costs.md) has the rates before and after.
 
@@ -15,7 +15,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | a limit |
 | [LOST 5](lost-05-lost-copies-still-count.md) | a copy that had rotted or been removed still counted | fixed |
 | [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
-| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | a limit |
+| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | fixed |
 | [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
 | [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | a limit |
 | [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
@@ -36,6 +36,14 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | a limit |
 | [LOST 28](lost-28-older-program-erases-an-order.md) | an older program erased a folder's order, and every anchor since | fixed |
 | [LOST 29](lost-29-restored-signer-votes-again.md) | a warrant's only signer was restored from a backup, and forked the log with the old voters | fixed |
+| [LOST 100](lost-100-late-rollback.md) | a late rollback goes to a checkpoint that every holder has deleted | fixed |
+| [LOST 101](lost-101-forced-recovery-gives-up-saves-unsaid.md) | `recover --force` gives up saved checkpoints without its warning | fixed |
+| [LOST 102](lost-102-rollback-trusts-a-rotted-file.md) | `rollback` trusts a loan whose file has rotted | fixed |
+| [LOST 103](lost-103-missed-rollback-deletes-saves.md) | what a quorum saves after a rollback that it missed is deleted | fixed |
+| [LOST 104](lost-104-rollback-is-lost-with-one-disk.md) | a rollback that is "In effect" is lost with one disk | fixed |
+| [LOST 105](lost-105-backed-on-a-broken-journal.md) | epochs are backed on journals that are deleted or rotted | **narrowed** |
+| [LOST 106](lost-106-cache-deletes-users-shards.md) | the cache deleted the user's own shards | fixed |
+| [LOST 201](lost-201-offline-recovery-ends-the-chosen-history.md) | a recovery with the key offline ends the history that was chosen | fixed |
 
 ## Wrong answers
 
@@ -46,10 +54,10 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | a limit |
 | [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |
 | [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | fixed |
-| [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | a limit |
+| [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | fixed |
 | [WRONG 7](wrong-07-absurd-sample-count.md) | `step(gradient, 10**6)` takes all of an epoch's weight | fixed |
 | [WRONG 8](wrong-08-export-calls-older-the-newest.md) | `export` calls an older checkpoint the newest | fixed |
-| [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | a limit |
+| [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | fixed |
 | [WRONG 10](wrong-10-audit-passes-a-ruined-log.md) | `audit` passes a log of random bytes | fixed |
 | [WRONG 11](wrong-11-flushed-denormals.md) | `torch.set_flush_denormal(True)` gives a peer other bits | fixed |
 | [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | fixed |
@@ -77,6 +85,90 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 47](wrong-47-batches-that-peer-step-mishandled.md) | `Peer.step` took a number for drawn rows, and dropped repeated batches in silence | fixed |
 | [WRONG 48](wrong-48-three-silent-mistakes-of-a-loop.md) | a replaced sampler drew rows, extra state was not loaded, and an interrupt left a batch without its gradient | fixed |
 | [WRONG 49](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | voters who had missed a warrant confirm a first answer that lacks the saved checkpoint | fixed |
+| [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) | some kinds of loop train differently from one process | **narrowed** |
+| [WRONG 100](wrong-100-voters-miss-a-plain-rollback.md) | voters who missed a plain rollback answer from the undone state | fixed |
+| [WRONG 101](wrong-101-ended-with-a-discarded-branch.md) | a trainer is told that the run has ended, with a discarded branch in its model | fixed |
+| [WRONG 102](wrong-102-backed-behind-a-cut.md) | a peer that is cut off calls old parameters backed | fixed |
+| [WRONG 103](wrong-103-last-state-of-two-is-never-saved.md) | a run that ends with two peers online never saves its last state | **narrowed** |
+| [WRONG 104](wrong-104-offline-export-gives-undone-weights.md) | `export --offline` writes weights that a rollback undid | fixed |
+| [WRONG 105](wrong-105-two-peers-in-one-folder.md) | with `lock` deleted, two peers share a key and back two histories | fixed |
+| [WRONG 106](wrong-106-export-says-that-nothing-is-saved.md) | `export` says that nothing is saved, when it cannot know | fixed |
+| [WRONG 107](wrong-107-spike-warning-names-a-deleted-checkpoint.md) | the warning of a spike names a checkpoint that no disk has | **narrowed** |
+| [WRONG 108](wrong-108-saved-is-none-after-a-rollback.md) | `saved` is `None` for the checkpoint that a rollback went back to | **narrowed** |
+| [WRONG 109](wrong-109-long-absence-leaves-a-state.md) | a long absence leaves a state on a holder's disk for good | **open** |
+| [WRONG 110](wrong-110-wrapped-model-weighs-double.md) | a wrapped model weighed double | fixed |
+| [WRONG 111](wrong-111-side-loss-sets-the-weight.md) | a side loss set the whole batch's weight | fixed |
+| [WRONG 112](wrong-112-two-tasks-lose-their-coefficients.md) | two tasks lost their coefficients | fixed |
+| [WRONG 113](wrong-113-mean-by-channel-ignores-the-rows.md) | a mean in two stages ignored the batch size | fixed |
+| [WRONG 114](wrong-114-compiled-model-counts-its-padding.md) | compiling or checkpointing made padding count | fixed |
+| [WRONG 115](wrong-115-accumulation-rescales-added-terms.md) | accumulation rescaled a term that the loop added | fixed |
+| [WRONG 116](wrong-116-byte-labels-weigh-by-rows.md) | labels in uint8 weighed by rows | fixed |
+| [WRONG 117](wrong-117-second-optimizer-misscales-steps.md) | after a second `Optimizer`, accumulated steps had a random scale | fixed |
+| [WRONG 118](wrong-118-backward-with-inputs.md) | `backward(inputs=...)` accumulated a mean of means | fixed |
+| [WRONG 119](wrong-119-trainer-multiplies-the-gradient.md) | `Trainer` handed in N times the gradient | fixed |
+| [WRONG 120](wrong-120-short-step-shrinks-its-gradient.md) | a short step counted in full, with a part of its gradient | fixed |
+| [WRONG 121](wrong-121-own-loss-weighs-by-rows.md) | a padded loss of one's own weighed by rows | fixed |
+| [WRONG 122](wrong-122-rare-class-left-out.md) | a rare class is left out as a faulty machine's work | **narrowed** |
+| [WRONG 123](wrong-123-statistics-exploded.md) | running statistics exploded | fixed |
+| [WRONG 124](wrong-124-own-create-optimizer.md) | a `Trainer` with its own `create_optimizer` trained alone | fixed |
+| [WRONG 125](wrong-125-held-out-rows-trained-on.md) | a sampler that kept rows out was replaced | fixed |
+| [WRONG 126](wrong-126-loaders-own-work-dropped.md) | a loader's own `__iter__`, and Lightning's reloading, were dropped | fixed |
+| [WRONG 127](wrong-127-second-fit-mixes-gradients.md) | a second `fit()` let DDP mix the ranks' gradients | fixed |
+| [WRONG 128](wrong-128-faulty-trainer-after-a-restart.md) | after a restart a faulty trainer counts for good | **open** |
+| [WRONG 129](wrong-129-reshuffled-floats-passed.md) | reshuffled floats passed the trainers' comparison | fixed |
+| [WRONG 130](wrong-130-other-text-passed-for-a-folder.md) | other text passed for another folder | fixed |
+| [WRONG 131](wrong-131-bfloat16-scrambled-batchnorm.md) | bfloat16 scrambled BatchNorm's statistics | fixed |
+| [WRONG 132](wrong-132-large-integers-stuck.md) | integer buffers stuck far below 2^24 | fixed |
+| [WRONG 133](wrong-133-float64-buffer-was-rounded.md) | the constructor rounded a float64 buffer | fixed |
+| [WRONG 134](wrong-134-zero-grad-leaves-assigned-gradients.md) | `zero_grad(set_to_none=False)` left a loop's own gradients | fixed |
+| [WRONG 135](wrong-135-first-charters-clip-norm.md) | Python went by the first charter's `clip_norm` | fixed |
+| [WRONG 136](wrong-136-adapter-lost-its-frozen-half.md) | `export --adapter` left out an adapter's frozen half | fixed |
+| [WRONG 137](wrong-137-ranks-evaluate-every-row.md) | every rank evaluated every row | fixed |
+| [WRONG 138](wrong-138-muon-steps-halves-apart.md) | Muon takes a matrix that a shard's end cuts for two | **open** |
+| [WRONG 139](wrong-139-trainers-draw-the-same-masks.md) | all `Trainer` volunteers drew the same masks | fixed |
+| [WRONG 140](wrong-140-drops-in-a-cut-are-not-counted.md) | `batches_dropped` misses what a cut costs | **open** |
+| [WRONG 141](wrong-141-run-trains-past-its-end.md) | a run trains through its confirmed end | fixed |
+| [WRONG 142](wrong-142-taken-back-amendment-undoes-a-later-one.md) | a change that was taken back, or a pending schedule, undoes a later one | fixed |
+| [WRONG 143](wrong-143-late-cool-down.md) | a cool-down that is signed late ends the run at once | fixed |
+| [WRONG 144](wrong-144-confirmed-rate-is-not-used.md) | `amend` confirms a rate that the steps do not use | fixed |
+| [WRONG 145](wrong-145-overruled-voters-confirm-an-amendment.md) | voters whom a rollback has overruled confirm an amendment | fixed |
+| [WRONG 146](wrong-146-resume-drops-the-amendments.md) | a resumed run steps at the unamended rate | fixed |
+| [WRONG 147](wrong-147-follow-says-a-resumed-run-has-ended.md) | `export --follow` says that a resumed run has ended | fixed |
+| [WRONG 148](wrong-148-credit-forgets-all-before-a-gap.md) | one absence of the first peer erases all earlier credit | fixed |
+| [WRONG 149](wrong-149-credit-goes-to-the-last-user.md) | a second invitation in a folder takes the first's credit | fixed |
+| [WRONG 150](wrong-150-power-cut-ruins-the-audit.md) | a power cut makes `audit` and `credit` report tampering for good | fixed |
+| [WRONG 151](wrong-151-interrupted-list.md) | an interrupted list is never invited | fixed |
+| [WRONG 152](wrong-152-backup-checks-one-row.md) | a restored folder checks only a list's first row | fixed |
+| [WRONG 153](wrong-153-jobs-that-learn-no-next-token.md) | a BART job learned to copy its input, and BERT read ahead | fixed |
+| [WRONG 154](wrong-154-text-becomes-token-zero.md) | `shard` turned all the text into token 0 | fixed |
+| [WRONG 155](wrong-155-garbage-first-weights.md) | `init` signed first weights that were garbage, or random | fixed |
+| [WRONG 156](wrong-156-shard-garbles-text.md) | `shard` garbled text | fixed |
+| [WRONG 157](wrong-157-shard-leaves-text-out.md) | `shard` left text out, unsaid | fixed |
+| [WRONG 158](wrong-158-lowered-cap-is-forgotten.md) | a lowered cap was forgotten at the next start | fixed |
+| [WRONG 159](wrong-159-outage-repeats-cached-rows.md) | in an outage the cached rows were trained on again and again | fixed |
+| [WRONG 160](wrong-160-status-after-pause-and-amend.md) | `status` had the wrong phase, target and advice | fixed |
+| [WRONG 161](wrong-161-held-out-is-the-runs-text.md) | `--held-out` took the run's own text at another size of shard | fixed |
+| [WRONG 162](wrong-162-one-bit-lifts-the-cap.md) | one bit in `caps.json` lifted the cap | fixed |
+| [WRONG 163](wrong-163-sole-decider-errs-alike.md) | a sole decider that errs alike twice seals a wrong state | **open** |
+| [WRONG 220](wrong-220-discarded-batch-counts.md) | a batch that a connector's loop threw away still counted | fixed |
+| [WRONG 222](wrong-222-races-between-streams.md) | work on a card was not ordered between threads | fixed |
+| [WRONG 231](wrong-231-order-puts-amendments-out-of-force.md) | a forced recovery puts confirmed amendments out of force | fixed |
+| [WRONG 232](wrong-232-rollback-delivers-an-abandoned-amendment.md) | a rollback delivers an abandoned amendment unsaid | fixed |
+| [WRONG 233](wrong-233-cool-down-planned-in-a-pause.md) | a cool-down that is planned in a pause ends the run at its full rate | fixed |
+| [WRONG 235](wrong-235-status-counts-down-to-a-withdrawn-end.md) | `status` counts down to an end that was taken back | fixed |
+| [WRONG 250](wrong-250-buffer-set-once-was-taken-back.md) | a buffer that the loop set once was taken back | fixed |
+| [WRONG 251](wrong-251-late-buffers-differed-unsaid.md) | late buffers and extra state differed between peers unsaid | fixed |
+| [WRONG 252](wrong-252-counts-never-left-zero.md) | counts by class never left zero | fixed |
+| [WRONG 253](wrong-253-large-batch-taken-for-faulty.md) | a large batch was taken for faulty by its buffer | fixed |
+| [WRONG 254](wrong-254-late-frozen-layer-diluted.md) | a layer that was frozen after joining diluted the gradient | fixed |
+| [WRONG 255](wrong-255-late-pruning-passed.md) | pruning after joining passed unnoticed | fixed |
+| [WRONG 256](wrong-256-encoder-got-the-decoders-weights.md) | an encoder got a published decoder's weights | fixed |
+| [WRONG 265](wrong-265-optimizers-other-parameters.md) | what else the loop's optimizer trained was dropped | fixed |
+| [WRONG 266](wrong-266-set-epoch-never-called.md) | a data set's `set_epoch` was never called | fixed |
+| [WRONG 267](wrong-267-best-model-told-as-the-state.md) | the best checkpoint was told as the swarm's state | fixed |
+| [WRONG 300](wrong-300-faulty-majority-in-one-group.md) | faulty trainers count if they are most of one group | **open** |
+| [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | **open** |
+| [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | **open** |
 
 ## Security holes
 
@@ -96,6 +188,15 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | **narrowed** |
 | [HOLE 13](hole-13-order-names-a-revoked-voter.md) | `recover`, `rollback` and `sign` make a revoked volunteer a voter | fixed |
 | [HOLE 14](hole-14-invitations-from-a-backup.md) | from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation | **narrowed** |
+| [HOLE 100](hole-100-a-quorum-after-the-evening.md) | after one evening, one volunteer's machines are a quorum | **narrowed** |
+| [HOLE 101](hole-101-undelivered-revocation.md) | a revocation that reached nobody is shown as done | fixed |
+| [HOLE 102](hole-102-other-capitals.md) | other capitals give a revoked name a new invitation | fixed |
+| [HOLE 103](hole-103-shard-publishes-the-trash.md) | `shard` published what was in `.Trash`, and doubled Jupyter's copies | fixed |
+| [HOLE 104](hole-104-config-passes-the-filter.md) | a config got `attn_implementation` past the filter | fixed |
+| [HOLE 105](hole-105-init-reads-a-pickle.md) | `init` unpickled a file that an index named | fixed |
+| [HOLE 106](hole-106-switches-are-forgotten.md) | the service dropped `SWARMSTEP_DHT=0` and `SWARMSTEP_UPNP=0` | fixed |
+| [HOLE 230](hole-230-revoked-peer-confirms-a-revocation.md) | a revoked peer confirms the next revocation | fixed |
+| [HOLE 237](hole-237-failed-read-loses-a-revocation.md) | one failed read loses a revocation | fixed |
 
 ## Hangs and crashes
 
@@ -138,6 +239,47 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 36](hang-36-unreadable-state-still-offered.md) | one voter's unreadable state file keeps a restarted swarm of three waiting | fixed |
 | [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md) | if all dialable peers are wiped while an update spreads, the swarm can stop for good | **narrowed** |
 | [HANG 38](hang-38-deleted-state-stays-open.md) | a restarted peer with frozen tensors keeps a deleted state file open, and can fill a small disk | **open** |
+| [HANG 100](hang-100-no-export-after-a-rollback.md) | one lost disk after a rollback leaves nothing to export | fixed |
+| [HANG 101](hang-101-lora-classifier-refused-everybody.md) | LoRA for classification, with `base=`, refused everybody | fixed |
+| [HANG 102](hang-102-estimated-stepping-batches.md) | reading `estimated_stepping_batches` made the first step raise | fixed |
+| [HANG 103](hang-103-skip-while-accumulating.md) | `skip()` while accumulating ended the loop | fixed |
+| [HANG 104](hang-104-one-ranks-skip.md) | one rank's `skip()` deadlocked DDP | fixed |
+| [HANG 106](hang-106-sigterm-with-a-second-thread.md) | SIGTERM never ended a program with a second thread | fixed |
+| [HANG 107](hang-107-large-buffer-dropped-every-batch.md) | one large value in a buffer dropped every batch | fixed |
+| [HANG 108](hang-108-very-large-batches-stall.md) | legal, very large batches stall the run | **open** |
+| [HANG 109](hang-109-lightning-after-the-end.md) | Lightning raised if it started after the run's end | fixed |
+| [HANG 110](hang-110-export-loses-its-base.md) | the export of a run with a frozen base makes a run that nobody can join | fixed |
+| [HANG 111](hang-111-follow-waits-for-an-unsaved-state.md) | `export --follow` waits for ever if the last state is unsaved | fixed |
+| [HANG 112](hang-112-damaged-shards-without-end.md) | damaged shards cost 300 MB a minute, for ever | fixed |
+| [HANG 113](hang-113-mamba-config-is-damaged.md) | `init` damaged a Mamba-2 config, and signed it | fixed |
+| [HANG 114](hang-114-urls-that-cannot-be-fetched.md) | `init` signed URLs that `train` could not fetch | fixed |
+| [HANG 115](hang-115-paused-trainer-ignores-its-peer.md) | a paused trainer lost a month, or outstayed the run | fixed |
+| [HANG 116](hang-116-start-after-the-close.md) | a start after the close waited for ever | fixed |
+| [HANG 117](hang-117-slow-headers.md) | slow headers escaped the deadline | fixed |
+| [HANG 118](hang-118-work-at-an-address-out-of-reach.md) | a peer is given work at an address that most cannot dial | fixed |
+| [HANG 119](hang-119-journal-fills-the-disk.md) | the journal takes the room for the state that would replace it | fixed |
+| [HANG 120](hang-120-leavers-a-second-apart.md) | voters who leave in good order, a second apart, hand nothing over | fixed |
+| [HANG 121](hang-121-rollback-names-voters-who-left.md) | `rollback` gives the votes to those who left during its prompt | fixed |
+| [HANG 122](hang-122-no-room-after-a-rollback.md) | after a rollback a full disk makes no room | fixed |
+| [HANG 123](hang-123-steward-loses-its-place.md) | the organiser's trainer takes the steward's vote | fixed |
+| [HANG 124](hang-124-recover-says-that-nothing-is-needed.md) | `recover` says that a stuck swarm needs nothing | fixed |
+| [HANG 125](hang-125-no-vote-cannot-train-in-the-morning.md) | a volunteer with no vote cannot train in the morning | fixed |
+| [HANG 126](hang-126-capped-voters-hand-nothing-over.md) | voters left at their caps without handing over | fixed |
+| [HANG 127](hang-127-one-bit-in-the-handovers.md) | one bit in `handovers.log` destroys an intact vote file | **open** |
+| [HANG 128](hang-128-other-files-count-as-room.md) | other files, and those whose deletion failed, count as room | **open** |
+| [HANG 129](hang-129-rendezvous-misses-a-move.md) | the public DHT never gets a running peer's new address | **open** |
+| [HANG 130](hang-130-taken-port-is-given-up.md) | a port that is taken once is given up for good | **open** |
+| [HANG 131](hang-131-join-on-a-hung-disk.md) | `join` does not end on a hung disk | **open** |
+| [HANG 132](hang-132-hung-disk-fills-the-memory.md) | a hung disk makes a peer's memory grow | **open** |
+| [HANG 133](hang-133-handovers-log-grows.md) | with no free inode, `handovers.log` grows every second | **open** |
+| [HANG 134](hang-134-kill-taken-for-a-copy.md) | where times of birth are whole seconds, a kill can cost the vote | **open** |
+| [HANG 135](hang-135-voters-leave-for-an-unwitnessed-branch.md) | the dialable voters keep leaving for a branch that has no witness in reach | **open** |
+| [HANG 200](hang-200-abandoned-order.md) | an order that was signed and never delivered stops `recover` for good | **narrowed** |
+| [HANG 210](hang-210-voters-split-by-resignations.md) | voters who differ on who has resigned follow two leaders for good | fixed |
+| [HANG 234](hang-234-follow-from-a-stopped-folder.md) | `export --follow` from a stopped peer's folder copies nothing | fixed |
+| [HANG 236](hang-236-follow-loses-the-swarm.md) | `export --follow` loses the swarm when the first peer leaves | fixed |
+| [HANG 257](hang-257-published-file-refused-its-model.md) | a run from a published file refused the file's own model | **narrowed** |
+| [HANG 303](hang-303-trainer-idles-after-a-cut.md) | with no quorum online, a short cut leaves a trainer idle for the rest of the epoch | **open** |
 
 ## Other broken promises
 
@@ -180,6 +322,26 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | fixed |
 | [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **open** |
 | [LATE 55](late-55-second-confirmation-waits.md) | without a quorum, the first answer after a skip came three seconds late | fixed |
+| [LATE 56](late-56-a-crowd-is-late.md) | a crowd of newcomers takes longer than a minute | **open** |
+| [LATE 57](late-57-frozen-receivers.md) | frozen receivers make a sound uplink seem choked | **open** |
+| [LATE 100](late-100-rows-miss-their-pass.md) | rows that were drawn or undone never come back in their pass | **open** |
+| [LATE 101](late-101-averaged-weights-drop-batches.md) | a swap of weights that is undone exactly drops sound batches | **open** |
+| [LATE 102](late-102-first-epochs-over-the-target.md) | the first epochs can be half over the target | **open** |
+| [LATE 103](late-103-upgrade-step-for-buffers.md) | the changelog's step averages only buffers with BatchNorm's names | **narrowed** |
+| [LATE 104](late-104-byte-order-mark-in-peers.md) | a byte order mark in `peers` stops the commands | fixed |
+| [LATE 105](late-105-ended-run-cannot-be-closed.md) | after a plain end, `amend --close` is refused | fixed |
+| [LATE 106](late-106-evaluation-holds-everything-up.md) | an evaluation held `pause` up, and kept samples from counting | fixed |
+| [LATE 107](late-107-more-memory-than-is-free.md) | `train` took up to 5% more memory than was free | fixed |
+| [LATE 108](late-108-lowered-cache.md) | a lowered `--cache` was not kept to | fixed |
+| [LATE 109](late-109-service-with-a-relative-path.md) | a relative path gave a service that could not start | fixed |
+| [LATE 110](late-110-router-not-asked-again.md) | a router or a forward that is back goes unnoticed for minutes | **open** |
+| [LATE 111](late-111-pcp-nonce-is-lost.md) | one missed PCP renewal loses the mapping | **open** |
+| [LATE 112](late-112-restart-costs-a-download.md) | with AdamW, a short restart can cost a download | **open** |
+| [LATE 113](late-113-old-updates-priced-by-the-new-codec.md) | after the codec is amended, a peer fetches large updates in place of one state | **open** |
+| [LATE 221](late-221-second-sigterm-kills-the-peer.md) | a forwarded SIGTERM killed the peer as it left | fixed |
+| [LATE 304](late-304-abort-drops-work-ahead.md) | beside a large state, an aborted round drops the gradients for the next epoch | **open** |
+| [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | **open** |
+| [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | **open** |
 
 ## The checks themselves
 
@@ -195,3 +357,4 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 8](check-08-old-lock-finished-after-a-restart.md) | the checker took an anchor that was finished after a restart for a new one | fixed |
 | [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md) | the checker passed backed updates that restarted voters lost in no blackout | fixed |
 | [CHECK 10](check-10-silent-client-called-unbacked.md) | the check from outside called a peer unbacked whose client had not looked for 3 s | fixed |
+| [CHECK 100](check-100-false-alarms.md) | the lab's checker blames sound peers, or ends a run with a fork open | **open** |

@@ -1,6 +1,7 @@
 # LOST 19: restarted voters gave up backed epochs after a minute, while their holders were cut off
 
-**A limit.** Backed epochs that are out of reach get a minute, and the run falls back by 100 updates at most. Nothing saved is lost. The endless wait that is described below has since been [bounded](../bounded-waits.md).
+**Narrowed.** [Its script](../../outside/bugs/open/lost_19_backed_epochs_are_given_up.py) loses 19 backed epochs with every disk whole. If every peer journalled small states, fewer would be out of reach.
+Backed epochs that are out of reach get a minute, and the run falls back by 100 updates at most. Nothing saved is lost. The endless wait that is described below has since been [bounded](../bounded-waits.md).
 
 ## How it showed
 

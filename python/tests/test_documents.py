@@ -3,6 +3,8 @@
 import re
 from pathlib import Path
 
+from outside.reproduce import bug_of, open_scripts
+
 ROOT = Path(__file__).resolve().parents[2]
 FOLDERS = ["bench", "crates", "docs", "examples", "journal", "outside", "scenarios"]
 DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("fuzz/*.md"), *(p for at in FOLDERS for p in (ROOT / at).rglob("*.md"))]
@@ -79,10 +81,12 @@ def test_the_bugs_that_are_not_fixed_are_those_with_an_expected_failure_and_are_
     limits = {page for page, text in pages.items() if "\n**A limit.**" in text}
     closed = limits | {page for page, text in pages.items() if "\n**Fixed.**" in text}
     left = {page: re.match(r"# ([^:]+):", text)[1] for page, text in pages.items() if page not in closed}
-    assert set(left) | limits <= {file for _, file, _ in links(ROOT / "docs/limits.md")}
+    assert set(left) - {file for _, file, _ in links(ROOT / "README.md")} == set()
+    assert limits - {file for _, file, _ in links(ROOT / "docs/limits.md")} == set()
     tests = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("python/tests/*.py")]
     marks = r'(?:expected = "known issue |raises=KnownIssue, reason=")(LIMIT|[A-Z]+ \d+)'
     expected = {bug for test in tests for bug in re.findall(marks, test.read_text(encoding="utf-8"))}
+    expected |= {bug_of(script).upper().replace("-", " ") for script in open_scripts()}
     reproduced = {bug for page, bug in left.items() if "**No test reproduces it.**" not in pages[page]}
     # What is left of CHECK 4 is HOLE 3.
     assert expected == reproduced - {"CHECK 4"}
