@@ -3,17 +3,20 @@
 Rank 0 has the node. Each rank weighs and judges its own batch, and rank 0 hands in the sum of the sound ones.
 """
 
+import functools
+import warnings
 from collections.abc import Callable, Sequence, Sized
-from datetime import timedelta
-from typing import TYPE_CHECKING, Any, NamedTuple, NoReturn, TypeVar, cast
+from contextlib import ExitStack
+from typing import TYPE_CHECKING, NamedTuple, NoReturn, TypeVar, cast
 
 import torch
 import torch.distributed as dist
 from torch import nn
 
-from . import _core, devices
+from . import _core, devices, signals
 from .data.checks import RowCheck
 from .errors import StoppedError, SwarmstepError
+from .meetings import Meetings, Purpose
 from .member import Invitation, Settings, count_samples
 from .optimizer import Optimizer
 from .ranks import Ranks, UnmixedRanks
@@ -23,8 +26,8 @@ from .verdict import Number, Outcome, Verdict
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
-_PATIENCE = timedelta(days=20)
-"""The other ranks wait for rank 0 while it waits for the swarm. Gloo counts milliseconds in 31 bits."""
+MOST_LONE_STEPS = 20
+"""A rank raises once so many of its steps in a row were not the other ranks'."""
 
 _Result = TypeVar("_Result")
 
@@ -40,8 +43,22 @@ class _Turn(NamedTuple):
     rate: float
     clip_norm: float | None
 
-    def take_planes(self) -> tuple[None, None]:
-        return None, None
+
+class _Offer(NamedTuple):
+    """What rank 0 has waited for."""
+
+    turn: _Turn
+    weight_per_sample: float | None
+    saved: int | None
+
+
+class _Need(NamedTuple):
+    """What a rank brings to the start of a turn."""
+
+    state: str | None
+    """The one that its model has, unless it must be loaded anyway."""
+    has_stale_frozen: bool
+    offer: _Offer | None
 
 
 class _Share(NamedTuple):
@@ -50,6 +67,11 @@ class _Share(NamedTuple):
     batches: Sequence[Batch] | int = ()
     outcome: Outcome = Outcome()
     buffer_growth: float = 1.0
+    gradient_hash: int = 0
+
+    @property
+    def is_sound(self) -> bool:
+        return count_samples(self.batches) > 0 and not self.outcome.drop_reason
 
     @property
     def weight(self) -> float:
@@ -94,13 +116,18 @@ class DistributedOptimizer(Optimizer):
     Each rank gets rows of its own. The invitation and the settings are rank 0's.
     """
 
+    _ranks: UnmixedRanks
+    _saved: int | None
+    _is_loading: bool
+
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not (dist.is_available() and dist.is_initialized()):
             raise SwarmstepError("call torch.distributed.init_process_group() first, or use swarmstep.Optimizer")
         self._is_peer = dist.get_rank() == 0
-        # Waits in the job's own group would time out. It carries only tensors, once all ranks have met in this one.
-        self._group: Any = dist.new_group(backend="gloo", timeout=_PATIENCE)
-        super().__init__(model, invitation, **settings)
+        self._meetings = Meetings()
+        self._lone_steps = 0
+        with self._meetings.sharing_errors():
+            super().__init__(model, invitation, **settings)
 
     @property
     def saved(self) -> int | None:
@@ -109,78 +136,129 @@ class DistributedOptimizer(Optimizer):
 
     def close(self) -> None:
         """Leaves as `Optimizer.close` does. A wrapper that is made from now on averages as usual."""
-        cast(UnmixedRanks, self._ranks).close()
+        self._ranks.close()
         super().close()
 
-    def _on_peer(self, work: Callable[[], _Result]) -> _Result:
-        """Runs on rank 0. Every rank gets the result, or raises the exception."""
-        answer: list[Any] = [None, None]
-        if self._is_peer:
-            try:
-                answer[0] = work()
-            except Exception as error:
-                answer[1] = error
-        dist.broadcast_object_list(answer, 0, self._group)
-        if answer[1] is not None:
-            raise answer[1]
-        return cast(_Result, answer[0])
+    def _on_failure(self, error: BaseException) -> None:
+        self._meetings.call_off(error)
 
-    def _gather(self, own: _Result) -> list[_Result]:
-        everyones = [own] * dist.get_world_size()
-        dist.all_gather_object(everyones, own, self._group)
-        return everyones
+    def _ask_peer(self, purpose: Purpose, own: int, answer: Callable[[list[int]], _Result]) -> _Result | None:
+        """Rank 0's `answer` to all ranks' numbers, which must not wait. `None` if the others are past this point."""
+        answers: list[_Result | None] = []
+
+        def work(everyones: list[int]) -> None:
+            answers.extend(self._meetings.gather(lambda: answer(everyones) if self._is_peer else None))
+
+        return answers[0] if self._meetings.meet(purpose, own, work) else None
+
+    def _meet_with_tensors(self, purpose: Purpose, own: _Result, work: Callable[[list[_Result]], None]) -> bool:
+        """`work` runs on another thread, and must take its turn with the loop's work on a card."""
+        streams = [device.this_threads_stream() for device in self._local.edits.devices]
+
+        def on_loops_streams(everyones: list[_Result]) -> None:
+            with ExitStack() as stack:
+                for enter in streams:
+                    stack.enter_context(enter())
+                work(everyones)
+
+        return self._meetings.meet(purpose, own, on_loops_streams)
 
     def _watch_ranks(self, model: nn.Module) -> Ranks:
         return UnmixedRanks(model)
 
     def _start_node(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> Run:
-        self._node, start = cast(_core.Node, _NoNode()), super()._start_node
-        return self._on_peer(lambda: start(invitation, keep_parameters, **settings))
+        self._node = cast(_core.Node, _NoNode())
+        runs: list[Run | None] = []
+        own = super()._start_node(invitation, keep_parameters, **settings) if self._is_peer else None
+        self._meetings.meet(Purpose.JOINED, own, runs.extend)
+        return cast(Run, runs[0])
 
     def _use_rows(self, data: Sized) -> RowCheck:
-        lengths = self._gather(len(data))
-        self._on_peer(lambda: list(map(self._node.use_rows, lengths)))
+        self._ask_peer(Purpose.ROWS, len(data), lambda lengths: list(map(self._node.use_rows, lengths)))
         return super()._use_rows(data) if self._is_peer else cast(RowCheck, self._node)
 
     def _draw(self, count: int) -> Batch:
         # A framework may shard the model once it has the optimizer, and before it reads a batch.
-        cast(UnmixedRanks, self._ranks).check_layers()
-        counts, draw = self._gather(count), super()._draw
-        return self._on_peer(lambda: list(map(draw, counts)))[dist.get_rank()]
+        self._ranks.check_layers()
+        draw = super()._draw
+        batches = self._ask_peer(Purpose.DRAW, count, lambda counts: list(map(draw, counts)))
+        assert batches is not None, "no other purpose wins over a draw"
+        return batches[dist.get_rank()]
 
     def _take_turn(self, reload: bool = False) -> None:
-        super()._take_turn(any(self._gather(reload)))
+        if self._lone_steps:
+            # The other ranks are still in the last turn.
+            return self._local.restore_buffers()
+        with self._meetings.sharing_errors():
+            need, self._is_offered = self._need(reload), False
+            try:
+                self._meet_with_tensors(Purpose.TURN, need, self._share_turn)
+            finally:
+                # Even an interrupted rank loads what the others do.
+                if self._is_offered:
+                    super()._take_turn(reload)
+                else:
+                    self._local.restore_buffers()
+            if self._is_offered and self._is_loading:
+                self._meetings.meet(Purpose.LOADED, None)
 
-    def _await_turn(self) -> tuple[_core.Turn, float | None]:
-        wait, own = super()._await_turn, []
-
-        def describe() -> tuple[_Turn, float | None, int | None]:
-            turn, weight = wait()
-            own.append(turn)
-            return _Turn(*(getattr(turn, name) for name in _Turn._fields)), weight, self._node.saved_before(turn)
-
-        turn, weight, self._saved = self._on_peer(describe)
-        return own[0] if own else cast(_core.Turn, turn), weight
-
-    def _is_needed_after_end(self) -> bool | None:
-        return self._on_peer(super()._is_needed_after_end)
-
-    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
-        if not self._is_peer:
+    def _need(self, reload: bool) -> _Need:
+        """On rank 0 this waits until the swarm wants a batch."""
+        offer = None
+        if self._is_peer:
+            signals.exit_if_terminated()
+            turn, weight = super()._await_turn()
+            self._next_turn = turn
+            facts = _Turn(*(getattr(turn, name) for name in _Turn._fields))
+            offer = _Offer(facts, weight, self._node.saved_before(turn))
+        else:
             # An edit that this rank found later could no longer be taken out of rank 0's sum.
             self._local.edits.stay_wary()
-        if any(self._gather(self._local.edits.has_stale_frozen)):
-            fixed = self._broadcast(fixed, self.run.fixed)
-        super()._load(self._broadcast(parameters, self.run.tensors + self.run.averaged), fixed)
+            if reload:
+                self._sums.finds_edits()
+        return _Need(None if reload else self._loaded_state, self._local.edits.has_stale_frozen, offer)
 
-    def _zeros(self, layout: Sequence[Tensor]) -> torch.Tensor:
-        size = max((tensor.offset + tensor.size for tensor in layout), default=0)
-        return torch.zeros(size, dtype=torch.float32, device=self._local.edits.devices[0].place)
+    def _share_turn(self, needs: list[_Need]) -> None:
+        """Gives every rank the turn and the values that it lacks, so that loading them takes no collective call."""
+        turn, self._next_weight, saved = cast(_Offer, needs[0].offer)
+        parameters, fixed = self._next_turn.take_planes() if self._is_peer else (cast(_core.Plane, None),) * 2
+        self._is_loading = any(it.state != turn.state for it in needs)
+        if self._is_loading:
+            parameters = self._broadcast(parameters, self.run.tensors + self.run.averaged)
+            if any(it.has_stale_frozen for it in needs):
+                fixed = self._broadcast(fixed, self.run.fixed)
+        if not self._is_peer:
+            self._next_turn = cast(_core.Turn, turn)
+        self._saved = saved
+        self._planes, self._is_offered = [(parameters, fixed)], True
+
+    def _await_turn(self) -> tuple[_core.Turn, float | None]:
+        return self._next_turn, self._next_weight
+
+    def _take_planes(self, turn: _core.Turn) -> tuple[_core.Plane, _core.Plane]:
+        return self._planes.pop()
+
+    def _is_needed_after_end(self) -> bool | None:
+        is_needed = super()._is_needed_after_end
+        return self._ask_peer(Purpose.STAY, 0, lambda _: is_needed())
+
+    def _flat(self, layout: Sequence[Tensor], fill: Callable[[torch.Tensor], None]) -> torch.Tensor:
+        """In a meeting, makes zeros and has them filled. If that fails on one rank, all raise."""
+        size, made = max((tensor.offset + tensor.size for tensor in layout), default=0), []
+
+        def make() -> None:
+            made.append(torch.zeros(size, dtype=torch.float32, device=self._local.edits.devices[0].place))
+            fill(made[0])
+
+        self._meetings.gather(make)
+        return made[0]
 
     def _broadcast(self, plane: _core.Plane, layout: Sequence[Tensor]) -> _core.Plane:
-        if len(values := self._zeros(layout)):
-            if self._is_peer:
+        def fill(values: torch.Tensor) -> None:
+            if self._is_peer and len(values):
                 devices.at(values.device).upload(plane, 0, values)
+
+        if len(values := self._flat(layout, fill)):
             dist.broadcast(values, 0)
         return plane if self._is_peer else cast(_core.Plane, _Plane(values))
 
@@ -202,27 +280,54 @@ class DistributedOptimizer(Optimizer):
         if (samples := count_samples(batches)) and weight is None:
             weight = self._estimate_weight(samples)
         verdict = Verdict(parts, scale, samples, loss, weight, overflowed, self.run.gradient_limit, is_hashed=False)
-        self._hand_in_together(_Share(batches, verdict.wait(), buffer_growth), parts, float(scale))
+        # The other parts are buffers, which differ between ranks whatever the loop does.
+        trained = {tensor.offset for tensor in self.run.tensors}
+        hashed = self._ranks.hash_to_compare([it for it in parts if it[0] in trained])
+        self._hand_in_together(_Share(batches, verdict.wait(), buffer_growth, hashed), parts, float(scale))
 
     def _drop_not_finite(self) -> None:
         self._hand_in_together(_Share(outcome=Outcome(drop_reason="not_finite")), [], 1.0)
 
     def _hand_in_together(self, own: _Share, parts: Sequence[devices.Part], scale: float) -> None:
-        shares = self._gather(own)
+        if self._turn is None:
+            # This rank has missed the turn's start, so its model may have another state than rank 0's.
+            own = _Share()
+        shares: list[_Share] = []
+        mean: list[devices.Part] = []
+
+        def fill(total: float, flat: torch.Tensor) -> None:
+            for offset, values in parts if own.is_sound and own.weight else []:
+                flat[offset : offset + values.numel()].copy_(values.view(-1)).mul_(scale * own.weight / total)
+
+        def add_up(everyones: list[_Share]) -> None:
+            if not self._ranks.are_alike([it.gradient_hash for it in everyones if it.is_sound]):
+                shares.extend(everyones)
+            if not self._is_peer:
+                self._turn = None
+            if total := sum(it.weight for it in shares if it.is_sound):
+                flat = self._flat(self.run.tensors + self.run.averaged, functools.partial(fill, total))
+                dist.reduce(flat, 0)
+                mean.append((0, flat))
+
+        if not self._meet_with_tensors(Purpose.STEP, own, add_up):
+            return self._note_lone_step()
+        self._lone_steps = 0
         for reason in filter(None, (it.outcome.drop_reason for it in shares)):
             self._node.count_dropped(reason)
         if own.outcome.drop_reason:
             self._tell_of_drop(own.outcome.drop_reason)
-        sound = [it for it in shares if count_samples(it.batches) and not it.outcome.drop_reason]
-        total, mean = sum(it.weight for it in sound), []
-        if total:
-            flat = self._zeros(self.run.tensors + self.run.averaged)
-            for offset, values in parts if own.weight and not own.outcome.drop_reason else []:
-                flat[offset : offset + values.numel()].copy_(values.view(-1)).mul_(scale * own.weight / total)
-            dist.reduce(flat, 0)
-            mean = [(0, flat)]
-        if not self._is_peer:
-            return
+        if self._is_peer:
+            self._hand_in_mean(mean, [it for it in shares if it.is_sound])
+
+    def _note_lone_step(self) -> None:
+        self._lone_steps += 1
+        cause = "another rank went on without one: every rank must call step() or skip() after the same batches"
+        if self._lone_steps >= MOST_LONE_STEPS:
+            raise SwarmstepError(f"{self._lone_steps} steps in a row were dropped, as {cause}")
+        warnings.warn(f"a step was dropped, as {cause}", stacklevel=self._STEP_DEPTH + 4)
+
+    def _hand_in_mean(self, mean: Sequence[devices.Part], sound: Sequence[_Share]) -> None:
+        total = sum(it.weight for it in sound)
         drawn = [batch for it in sound if not isinstance(it.batches, int) for batch in it.batches]
         used = drawn or sum(count_samples(it.batches) for it in sound) or []
         losses = [(it.outcome.loss, it.weight) for it in sound if it.outcome.loss is not None and it.weight]

@@ -143,7 +143,7 @@ class Member:
         """Waits until a batch is wanted, and loads the state that it must be computed on."""
         signals.exit_if_terminated()
         turn, weight_per_sample = self._await_turn()
-        planes = turn.take_planes()
+        planes = self._take_planes(turn)
         if reload or self._loaded_state != turn.state:
             self._prepare_load()
             adopt = functools.partial(self._adopt, turn, planes, MOST_LOAD_TRIES)
@@ -158,6 +158,9 @@ class Member:
     def _await_turn(self) -> tuple[_core.Turn, float | None]:
         turn = self._node.wait()
         return turn, self._node.weight_per_sample(turn)
+
+    def _take_planes(self, turn: _core.Turn) -> tuple[_core.Plane, _core.Plane]:
+        return turn.take_planes()
 
     def _adopt(self, turn: _core.Turn, planes: tuple[_core.Plane, _core.Plane], tries: int) -> None:
         """Loads a turn's state. If that raises it is done again, so that the model is the state that `epoch` names."""

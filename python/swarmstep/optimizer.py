@@ -54,7 +54,8 @@ def _leaving_nothing_behind(method: _Method) -> _Method:
         self = self._unwrapped()
         try:
             return method(self, *arguments, **keywords)
-        except BaseException:
+        except BaseException as error:
+            self._on_failure(error)
             if method.__name__ == "step" and self._turn is not None and self._node.is_open():
                 self._node.count_dropped("interrupted")
             # GradScaler removes these only after a step that returns.
@@ -112,6 +113,9 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def _watch_ranks(self, model: nn.Module) -> Ranks:
         return Ranks(model)
+
+    def _on_failure(self, error: BaseException) -> None:
+        """`step` or `skip` is about to raise."""
 
     def _unwrapped(self) -> "Optimizer":
         """Lightning's wrappers are subclasses that forward reads. What we wrote on one would hide the true value."""

@@ -79,7 +79,7 @@ class Ranks:
         groups = [(group, partners) for group in self._used_groups() if (partners := self._partners(group))]
         if not groups:
             return False
-        if not (ours := sum(it.survey(parts, True)[1] or 0 for it, parts in devices.grouped(gradient).items())):
+        if not (ours := _hash_of(gradient)):
             return False
         for group, _ in groups:
             self._store.set(f"{group.group_name}/{dist.get_rank()}", f"{self._calls[group.group_name]} {ours}")
@@ -153,6 +153,7 @@ class UnmixedRanks(Ranks):
 
     def __init__(self, model: nn.Module) -> None:
         self._model, self._has_stepped = model, False
+        self._shared, self._have_differed = None, False
         self.check_layers()
         for wrapper in _wrappers_of(model):
             _unmix(wrapper)
@@ -183,6 +184,30 @@ class UnmixedRanks(Ranks):
 
     def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
         return False
+
+    def hash_to_compare(self, gradient: Sequence[devices.Part]) -> int:
+        """0 once the ranks' gradients have been seen to differ."""
+        return 0 if self._have_differed else _hash_of(gradient)
+
+    def are_alike(self, hashes: Sequence[int]) -> bool:
+        """Whether a loop's own `all_reduce` may have made these gradients. Raises once that is sure.
+
+        That is when ranks have the same gradient twice running. One that never changes is exempt.
+        """
+        if len(hashes := [it for it in hashes if it]) < 2:
+            return False
+        shared = max((it for it in hashes if hashes.count(it) > 1), default=None)
+        before, self._shared, self._have_differed = self._shared, shared, shared is None
+        if shared is not None and before not in (None, shared):
+            raise ModelMismatchError(
+                "these ranks have the very same gradient: leave out the loop's own all_reduce, since "
+                "DistributedOptimizer adds the gradients up, and seed each rank's stream with its optimizer.seed"
+            )
+        return shared is not None and before is None
+
+
+def _hash_of(gradient: Sequence[devices.Part]) -> int:
+    return sum(it.survey(parts, True)[1] or 0 for it, parts in devices.grouped(gradient).items())
 
 
 def _unmix(wrapper: nn.Module) -> None:

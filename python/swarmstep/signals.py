@@ -4,6 +4,7 @@ systemd, Docker and Slurm stop a program with the first. A closed terminal or a 
 """
 
 import _thread
+import math
 import os
 import signal
 import sys
@@ -30,6 +31,8 @@ _watched: list[signal.Signals] = []
 """The signals that are caught outside Python, where only the main thread can set a handler."""
 _exit_code = 0
 _terminated_at = 0.0
+interrupted_at = -math.inf
+"""When Ctrl-C was last raised, since `note_interrupts`."""
 last_acts: list[Callable[[], None]] = []
 """What a handler must do itself, since nothing will run after its exception."""
 
@@ -68,9 +71,22 @@ def _watch(watch: _core.SignalWatch) -> None:
 
 def act_on_ctrl_c() -> None:
     """From now on Ctrl-C does the last acts too. A handler of the program's own is left alone."""
-    is_default = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    is_default = signal.getsignal(signal.SIGINT) in (signal.default_int_handler, _note_interrupt)
     if threading.current_thread() is threading.main_thread() and is_default:
         signal.signal(signal.SIGINT, _interrupt)
+
+
+def note_interrupts() -> None:
+    """From now on Ctrl-C sets `interrupted_at`. A handler of the program's own is left alone."""
+    is_default = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    if threading.current_thread() is threading.main_thread() and is_default:
+        signal.signal(signal.SIGINT, _note_interrupt)
+
+
+def _note_interrupt(_number: int, _frame: FrameType | None) -> None:
+    global interrupted_at
+    interrupted_at = time.monotonic()
+    raise KeyboardInterrupt
 
 
 def is_terminated() -> bool:

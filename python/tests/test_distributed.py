@@ -1,6 +1,7 @@
 """Two ranks that are one peer train as one process would on the seals' rows. This file is their program too."""
 
 import os
+import signal
 import sys
 import warnings
 from pathlib import Path
@@ -10,7 +11,7 @@ import swarmstep
 import test_frameworks
 import torch
 import torch.distributed as dist
-from runs import ON_LOOPBACK, PATIENCE_S
+from runs import ON_LOOPBACK, PATIENCE_S, wait_until
 from test_frameworks import BATCH, DATA, Job, assert_is_sgd, begin, llama
 from torch.utils.data import DataLoader
 
@@ -72,6 +73,78 @@ def with_two_fits(job):
     return trainer.swarm
 
 
+def with_mishaps(job):
+    """Each rank in turn leaves a step out, fails in one, and is interrupted in one. Then both are interrupted."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    rank, optimizer, raised = dist.get_rank(), swarmstep.DistributedOptimizer(job.model, **job.peer), []
+    batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)))
+    for number in range(36):
+        try:
+            (loss := job.model(**next(batches)).loss).backward()
+            if number == 2 + 3 * rank:
+                optimizer._sampler.forget(1)
+                optimizer.zero_grad()
+            elif number == 8 + 3 * rank:
+                optimizer.step(weight=-1)
+            elif number == 14 + 3 * rank or (number, rank) == (20, 0):
+                optimizer.step(lambda: signal.raise_signal(signal.SIGINT))
+            elif number == 20:
+                signal.raise_signal(signal.SIGINT)
+            else:
+                optimizer.step(loss=loss)
+        except (ValueError, KeyboardInterrupt) as error:
+            raised.append((number, type(error)))
+            dist.barrier()
+            batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)))
+    assert raised == [(it, ValueError) for it in (8, 11)] + [(it, KeyboardInterrupt) for it in (14, 17, 20)]
+    return optimizer
+
+
+def with_a_failed_load(job):
+    def fail(*_):
+        raise MemoryError
+
+    if dist.get_rank() == 1:
+        swarmstep.local_model.LocalModel.load = fail
+    with pytest.raises(MemoryError):
+        swarmstep.DistributedOptimizer(job.model, **job.peer)
+    dist.barrier()
+    sys.exit(0)
+
+
+def with_an_own_all_reduce(job):
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    with pytest.raises(swarmstep.ModelMismatchError, match="all_reduce"):
+        for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH, batches=2)):
+            job.model(**batch).loss.backward()
+            for parameter in job.model.parameters():
+                dist.all_reduce(parameter.grad)
+            optimizer.step()
+    dist.barrier()
+    sys.exit(0)
+
+
+def with_an_interrupted_wait(job):
+    """Rank 0 never comes to the step. Rank 1 is interrupted as it waits there, and can exit."""
+    signal.signal(signal.SIGALRM, signal.default_int_handler)
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    if dist.get_rank() == 1:
+        with pytest.raises(KeyboardInterrupt):
+            signal.alarm(1)
+            optimizer.skip()
+    else:
+        wait_until((job.out.parent / "rank-1-has-ended").exists)
+    sys.exit(0)
+
+
+def with_sigterm_under_lightning(job):
+    """The signal comes to rank 0 alone, while rank 1 goes on to its step."""
+    if dist.get_rank() == 0:
+        test_frameworks.Module.on_after_backward = lambda _: signal.raise_signal(signal.SIGTERM)
+    job.accumulation = 1
+    test_frameworks.with_lightning(job)
+
+
 def until_the_end(job):
     optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
     for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH)):
@@ -100,6 +173,7 @@ def start(office, monkeypatch, loop):
         "with_a_skip_in_mid_step",
         "with_new_wrappers",
         "with_two_fits",
+        "with_mishaps",
     ],
 )
 def test_both_ranks_batches_count_by_their_tokens_and_both_get_the_runs_parameters(office, monkeypatch, loop):
@@ -111,7 +185,7 @@ def test_both_ranks_batches_count_by_their_tokens_and_both_get_the_runs_paramete
     assert_is_sgd(original, model, first["epochs"], 1e-4)
     counted = {tuple(DATA[row]["input_ids"].tolist()) for rows, _ in first["epochs"].values() for row in rows}
     assert all(len(counted & set(map(tuple, it["texts"]))) > len(counted) / 3 for it in (first, second))
-    assert first["drops"] == (["not_finite"] if loop == "with_a_plain_loop" else [])
+    assert first["drops"] == {"with_a_plain_loop": ["not_finite"], "with_mishaps": ["interrupted"]}.get(loop, [])
 
 
 def test_every_ranks_loop_ends_with_the_run(office, monkeypatch):
@@ -121,6 +195,26 @@ def test_every_ranks_loop_ends_with_the_run(office, monkeypatch):
 
 def test_every_rank_learns_that_the_run_cannot_be_joined(office, monkeypatch):
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "without_a_run")] == [3, 3]
+
+
+@pytest.mark.parametrize("loop", ["with_a_failed_load", "with_an_own_all_reduce"])
+def test_a_load_that_fails_on_one_rank_or_a_loop_that_mixes_gradients_raises_on_all(office, monkeypatch, loop):
+    begin(office)
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)] == [0, 0]
+
+
+def test_a_rank_that_waits_for_another_can_be_interrupted_and_exit(office, monkeypatch):
+    begin(office)
+    first, second = start(office, monkeypatch, "with_an_interrupted_wait")
+    assert second.wait(PATIENCE_S) == 0
+    (office.folder / "rank-1-has-ended").touch()
+    assert first.wait(PATIENCE_S) == 0
+
+
+def test_sigterm_ends_all_ranks_under_lightning(office, monkeypatch):
+    begin(office)
+    first, _ = (rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_sigterm_under_lightning"))
+    assert first == 128 + signal.SIGTERM
 
 
 def main(loop, rank, folder):

@@ -56,6 +56,7 @@ class _Peer(lightning.Callback):
         trainer.fit_loop._combined_loader = None
         connector = trainer._data_connector
         connector._requires_distributed_sampler = functools.partial(_requires_distributed_sampler, connector)
+        trainer._signal_connector._sigterm_notifier_fn = functools.partial(_note_sigterm, trainer)
 
     def _make_loader(self, trainer: Any) -> Loader:
         source = trainer.fit_loop._data_source
@@ -99,6 +100,16 @@ class _Peer(lightning.Callback):
             trainer.should_stop = True
             # Lightning would go on until it has reached these.
             trainer.fit_loop.min_epochs = trainer.fit_loop.epoch_loop.min_steps = None
+
+
+def _note_sigterm(trainer: Any, number: int, _frame: object) -> None:
+    """Lightning's own handler also makes a collective call, which never ends if another rank is in one of ours.
+
+    Its loop tells the other ranks before each batch anyway.
+    """
+    if not trainer.received_sigterm and trainer.strategy.launcher is not None:
+        trainer.strategy.launcher.kill(number)
+    trainer._signal_connector.received_sigterm = True
 
 
 def _requires_distributed_sampler(connector: Any, loader: object) -> bool:
