@@ -79,13 +79,13 @@ def test_three_volunteers_who_use_a_framework_all_count_and_agree(office, corpus
     """They start together once all have joined, or one might finish alone."""
     invitation = organise(office, "huggingface", ["--text", corpus], 1)
     code = f"""
-        import runpy, swarmstep.frameworks.driven as driven
-        first_pass = driven.Loader.__iter__
+        import runpy, swarmstep.frameworks.loaders as loaders
+        first_pass = loaders.Loader.__iter__
         def wait(loader):
-            driven.Loader.__iter__ = first_pass
+            loaders.Loader.__iter__ = first_pass
             print("\\nready"), input()
             yield from first_pass(loader)
-        driven.Loader.__iter__ = wait
+        loaders.Loader.__iter__ = wait
         sys.argv[1:] = ["{invitation}", "--text={corpus}", "--epochs={4 * EPOCHS}", "--folder=" + input()]
         runpy.run_module("examples.frameworks.with_{framework}")
     """
