@@ -245,3 +245,18 @@ def test_weights_that_a_recovery_gave_up_are_not_called_saved_by_the_checkpoints
     wait_until(lambda: (dora.status()["saved"] or 0) > forked)
     sleeper.send_signal(signal.SIGCONT)
     assert int(sleeper.communicate("\n", PATIENCE_S)[0]) <= forked
+
+
+def test_a_first_peer_that_restarts_alone_says_that_it_saves_once_it_is_claimed(office):
+    office.init(1, checkpoint_every=2)
+    office.first().close()
+    first = office.first()
+    address = first.address
+    for name in ("ada", "ben"):
+        office.keep_busy(office.join(name, address))
+    wait_until(lambda: any(it["kind"] == "awaits_claim" for it in first.status()["warnings"]))
+    assert first.status()["saved"] is None
+    first.close()
+    assert "may then seat more voters" in command("claim", "--dir", first.folder)
+    first = office.first(listen=address, public_address=address)
+    train(first, lambda: first.saved is not None)
