@@ -21,3 +21,13 @@ The connector has each batch computed as if it were alone, and divides by N itse
 ## Cost, and what is left
 
 A `compute_loss` that divides by `args.gradient_accumulation_steps` itself must stop doing so.
+
+## Attacks
+
+An independent test found label smoothing, `compute_loss_func`, checkpointing, compiling and skipped batches exact under accumulation. Three loops were not, and now are (`test_spellings.py`):
+
+- A `compute_loss` that divides by `args.gradient_accumulation_steps` was divided twice. That setting now reads 1 during a batch.
+- Batches that the loop had given their shares of the labels were weighed again if it called `swarm.weigh()`.
+- Two backward passes for each accumulated batch were refused.
+
+A penalty with a backward pass of its own is still refused under accumulation, and so are two passes with `swarm.weigh()`. Add the terms up before one `backward()`.

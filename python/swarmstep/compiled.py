@@ -20,6 +20,8 @@ from . import means, passes
 from .means import Call, Kind, Origin, Term
 
 _NO_CALL = -1
+_MOST_JOINS = 4
+"""How many operations may lie between a stack of losses and its reduction."""
 _DIVISIONS = (operator.truediv, operator.itruediv, torch.div, torch.divide, torch.true_divide, "div", "div_", "divide")
 _CROSS_ENTROPIES = (functional.cross_entropy, functional.nll_loss)
 
@@ -81,6 +83,7 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
             term.counts_labels,
             term.is_staged,
             term.sums_labels,
+            nodes.index(sources["input"]) if _shares_its_scores(term, sources) else -1,
         ]
         users = list(place.users)
         with module.graph.inserting_after(place):
@@ -91,6 +94,10 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
     if notes:
         module.recompile()
     return left
+
+
+def _shares_its_scores(term: Term, sources: Any) -> bool:
+    return term.kind == Kind.CROSS_ENTROPY and sum(it.target in _CROSS_ENTROPIES for it in sources["input"].users) > 1
 
 
 def _terms(node: fx.Node, keys: dict[fx.Node, int]) -> Iterator[_Note]:
@@ -162,7 +169,7 @@ def _is_fused(node: fx.Node) -> bool:
     return "autograd_function_apply" in str(node.target)
 
 
-def _holds_losses(node: fx.Node, joins: int = means.MOST_JOINS) -> bool:
+def _holds_losses(node: fx.Node, joins: int = _MOST_JOINS) -> bool:
     inputs = [it for it in node.all_input_nodes if _has_gradient(it)]
     return _is_loss(node) or (joins > 0 and bool(inputs) and all(_holds_losses(it, joins - 1) for it in inputs))
 
@@ -186,7 +193,7 @@ def _divisions_of(node: fx.Node) -> Iterator[fx.Node]:
 
 def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any) -> Tensor:
     """Runs as a part of the graph."""
-    count, classes = 1, 0
+    count, classes, places = 1, 0, 0
     if isinstance(sources, list):
         factors: list[Any] = [it.flatten()[0] if isinstance(it, Tensor) else it for it in sources]
         count = math.prod(factors)
@@ -198,9 +205,10 @@ def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any) -> Tensor:
         if target.is_floating_point():
             count = scores.numel() // classes
         else:
+            places = scores.shape[0] if scores.ndim == 2 and weight is None else 0
             count = is_used.sum() if weight is None else (weight[target.long() * is_used] * is_used).sum()
     counted = loss.new_ones((), dtype=torch.float32) * count
-    watched: Tensor = _watched(loss, counted.detach(), kind, [*numbers, classes])
+    watched: Tensor = _watched(loss, counted.detach(), kind, [*numbers, classes, places])
     return watched
 
 
@@ -215,7 +223,7 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
         module, declared = what.removeprefix("call "), count.clone() if is_declared else None
         one.compiled_calls[key] = Call(module, rows, bool(has_tokens), bool(has_items), declared, uses)
         return coefficient.clone()
-    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, classes = numbers
+    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, scores, classes, places = numbers
     call, kind = one.compiled_calls.get(key) or one.enclosing_call(), Kind(what)
     if holds_in_call if call else holds_in_loop:
         term = means.hidden(call) if kind == Kind.HIDDEN else Term(kind, call)
@@ -223,6 +231,9 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
             term = Term(kind, call, [count.clone()], bool(counts_labels), bool(is_staged), classes)
         term.coefficient = coefficient.sum()
         term.sums_labels = bool(sums_labels or (call and call.has_tokens))
+        if places and scores >= 0:
+            node: Any = torch._C._current_autograd_node()
+            term.scores, term.places = (node._sequence_nr(), scores), places
         one.reveal([term])
     return coefficient.clone()
 

@@ -17,8 +17,6 @@ MEAN, SUM = 1, 2
 """Autograd's numbers for a loss function's `reduction`."""
 _MOST_NODES = 16
 """How far before a reduction its values' origin is looked for."""
-MOST_JOINS = 4
-"""How many operations may lie between a stack of losses and its reduction."""
 _SELECTIONS = {"Index", "IndexSelect", "MaskedSelect"}
 _PARTIAL_REDUCTIONS = {"Mean", "Sum", "Nansum", "LinalgVectorNorm", "Norm", "Var", "Std", "Amax", "Max"}
 _LOG_PROBABILITIES = {"NllLoss", "NllLoss2D", "LogSoftmax"}
@@ -75,6 +73,10 @@ class Term:
     sums_labels: bool = False
     """Whether it is a sum of log-probabilities, or a call's sum over rows that have many labels."""
     coefficient: Count | None = None
+    scores: object = None
+    """Stands for a cross-entropy's matrix of scores, if it has no class weights. Mixup has two terms on one."""
+    places: int = 0
+    """How many labels those scores have room for."""
     if_sum: "Term | None" = None
     """What a hidden term is if it turns out to be a sum, which the code around it has divided."""
 
@@ -208,7 +210,9 @@ class Reader:
         shape, reduction = _shape(*_inputs(node)[0]), reduction_of(node)
         origin = Origin.of(node, shape)
         if _operation(node).startswith("NllLoss") and reduction == MEAN:
-            self._add(self._cross_entropy(node, call, classes=shape[len(shape) > 1]), node)
+            term = self._add(self._cross_entropy(node, call, classes=shape[len(shape) > 1]), node)
+            if term.kind == Kind.CROSS_ENTROPY and len(shape) == 2 and node._saved_weight is None:
+                term.scores, term.places = _scores_of(node), shape[0]
         elif origin.is_parameter:
             self._add(Term(Kind.PENALTY, call), node)
         elif reduction == MEAN:
@@ -290,12 +294,24 @@ def _reduces_first_dimension(node: Any) -> bool:
     return 0 in ([dimensions] if isinstance(dimensions, int) else dimensions)
 
 
-def _holds_losses(node: Any, output: int, joins: int = MOST_JOINS) -> bool:
+def _scores_of(node: Any) -> tuple[int, int]:
+    """Names the tensor that a cross-entropy was given, without keeping its graph."""
+    before, output = _inputs(node)[0]
+    return _scores_of(before) if _operation(before) in ("LogSoftmax", "ToCopy") else (before._sequence_nr(), output)
+
+
+def _holds_losses(node: Any, output: int) -> bool:
     """Whether the output is a single number, or is made of such, as a stack of losses is."""
-    if not _shape(node, output):
-        return True
-    inputs = _inputs(node)
-    return joins > 0 and bool(inputs) and all(_inputs(it[0]) and _holds_losses(*it, joins - 1) for it in inputs)
+    todo, seen = [(node, output)], set()
+    while todo:
+        node, output = todo.pop()
+        if _shape(node, output) and node not in seen:
+            seen.add(node)
+            inputs = _inputs(node)
+            if not inputs or _operation(node) in _LAYERS or not all(_inputs(it[0]) for it in inputs):
+                return False
+            todo += inputs
+    return True
 
 
 def _is_packed(node: Any, name: str) -> bool:

@@ -12,6 +12,8 @@ from .passes import Pass
 EXACT = 1e-5
 _ROUGH = 1e-2
 """A loss in bfloat16 has coefficients of eight bits."""
+_WATCHED_STEPS = 3
+"""The first steps wait for the device anyway, so a lone term's coefficient is read in those."""
 _LEAST_WHOLE_SHARE = 0.7
 """A loss that is one of several batches' has at most half the step. Label smoothing takes a little off a whole one."""
 
@@ -64,7 +66,11 @@ class Share:
     def weight(self) -> Count:
         if self.stated is not None:
             return self.stated
-        return sum(it.count / (it.call.uses_of_a_label if it.call and it.classes else 1) for it in self.leads)
+        leads = self.leads
+        if len(leads) > 1:
+            # Cross-entropies that each label all of the same scores, as mixup's do, are means over the same things.
+            leads = list({it.scores if it.scores and float(it.count) == it.places else it: it for it in leads}.values())
+        return sum(it.count / (it.call.uses_of_a_label if it.call and it.classes else 1) for it in leads)
 
     @property
     def coefficient(self) -> float:
@@ -100,6 +106,8 @@ class Weigher:
         self._counts_by_rows: dict[tuple[int, int], set[float]] = {}
         self._proportions: dict[tuple[str, int], list[float]] = {}
         self._is_inexact = False
+        # Of the first steps with one term: its coefficient, and that times the rows over its count.
+        self._lone_terms: list[tuple[float, float]] = []
 
     def refuse(self, reason: str) -> NoReturn:
         raise WeightError(f"this batch's weight is not known, as {reason}: {self._advice}")
@@ -115,6 +123,7 @@ class Weigher:
             self._check_that_counts_follow_rows(shares, step)
             return Decision(None, step.shortfall)
         if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
+            self._check_lone_term(shares[0], step)
             return Decision(shares[0].weight, 1.0)
         return self._combine(shares, step, may_even=not passes[0].is_look)
 
@@ -142,12 +151,13 @@ class Weigher:
         is_sparse = self._is_inexact and any(it.is_sparse(size) for it, size in zip(shares, rows, strict=True))
         weight = max(weight, total_rows) if is_sparse else weight
         is_mean = are_equal([sum(it.coefficient for it in counted) * scale, loss_scale], _ROUGH)
-        are_parts = len(shares) > 1 and (len(shares) == step.batches or (rows_add_up and is_mean))
+        are_parts = len(shares) > 1 and (_repeat_each_batch(shares, step.batches) or (rows_add_up and is_mean))
         if may_even and are_parts and _are_accumulated(shares, rows):
             for share in shares:
                 self._check_leads(share.leads, may_be_parts=False)
             return Decision(weight, scale, evens=not is_sparse)
-        are_the_loops = len(counted) > 1 and not any(it.call for it in leads)
+        are_rows = len(leads) == total_rows > 2 and are_equal(map(_coefficient, leads))
+        are_the_loops = (len(counted) > 1 or are_rows) and not any(it.call for it in leads)
         may_be_parts = len(set(map(_objective, leads))) == 1 and (step.batches > 1 or rows_add_up or are_the_loops)
         is_proven = self._check_leads(leads, may_be_parts)
         return Decision(weight, scale, is_in_doubt=may_be_parts and not is_proven)
@@ -156,7 +166,17 @@ class Weigher:
         stated = [it.stated for it in shares if it.stated is not None]
         if step.batches > 1 and not len(stated) == len(shares) == step.batches:
             self.refuse("the accumulated batches do not each have one count and one backward pass")
-        return Decision(sum(stated), step.shortfall, evens=step.batches > 1)
+        return Decision(sum(stated), step.shortfall, evens=step.batches > 1 and not _are_even(shares, step))
+
+    def _check_lone_term(self, share: Share, step: Step) -> None:
+        if len(self._lone_terms) < _WATCHED_STEPS and (count := float(share.weight)):
+            coefficient = share.coefficient / float(step.loss_scale)
+            for_a_row = coefficient * sum(step.rows) / count
+            if any(
+                are_equal([1.0, for_a_row, it[1]]) and not are_equal([coefficient, it[0]]) for it in self._lone_terms
+            ):
+                self.refuse("its loss is a mean over labels that has been multiplied by their count")
+            self._lone_terms.append((coefficient, for_a_row))
 
     def _refuse_unreadable(self, share: Share) -> None:
         for term in (it for it in share.terms if not it.factors):
@@ -172,7 +192,7 @@ class Weigher:
         groups = zip(([it] for it in shares), rows, strict=True) if are_batches else [(list(shares), sum(rows))]
         for group, size in groups:
             terms = [term for it in group for term in it.terms]
-            undivided = [it for it in terms if _is_undivided(it, round(len(shares) * step.shortfall), size)]
+            undivided = [it for it in terms if _is_undivided(it, round(len(shares) * step.shortfall), size, step)]
             if self.takes_tokens and any(it.sums_labels for it in undivided):
                 self.refuse("its loss is a sum over labels that is not seen to be divided by their count")
             if counts := {float(it.count) for it in terms if it.factors and it not in undivided}:
@@ -234,10 +254,34 @@ def _are_accumulated(shares: Sequence[Share], rows: Sequence[float]) -> bool:
     )
 
 
-def _is_undivided(term: Term, batches: int, rows: int) -> bool:
+def _repeat_each_batch(shares: Sequence[Share], batches: int) -> bool:
+    """Whether each accumulated batch has had as many passes, all over as many labels, as in adversarial training."""
+    if batches < 2 or len(shares) % batches:
+        return False
+    each = len(shares) // batches
+    return all(are_equal(float(it.weight) for it in shares[at : at + each]) for at in range(0, len(shares), each))
+
+
+def _are_even(shares: Sequence[Share], step: Step) -> bool:
+    """Whether the loop has itself given each batch its share of the labels that it has stated."""
+    total, for_a_label = sum(float(it.weight) for it in shares), []
+    for share in (it for it in shares if float(it.weight)):
+        if not (terms := [it for it in share.terms if it.factors and float(it.count) in (float(share.weight), total)]):
+            return False
+        for_a_label.append(sum(_coefficient(it) / float(it.count) for it in terms))
+    if len(for_a_label) < len(shares):
+        # A batch without labels must not have been given a share.
+        for_a_label.append(float(step.loss_scale) / step.shortfall / (total or math.nan))
+    return are_equal(for_a_label)
+
+
+def _is_undivided(term: Term, batches: int, rows: int, step: Step) -> bool:
     """Whether it is a sum that has been divided by nothing but the number of accumulated batches."""
     is_the_loops = term.kind == Kind.DIVIDED_SUM and not term.may_be_weight
-    return term.kind == Kind.SUM or (is_the_loops and float(term.count) == batches != rows)
+    if term.kind != Kind.SUM and not (is_the_loops and float(term.count) == batches != rows):
+        return False
+    # The coefficient shows a division by the rows, however that was written.
+    return not are_equal([abs(_coefficient(term)) * rows * batches, float(term.count) * float(step.loss_scale)])
 
 
 def _share_a_divisor(terms: Sequence[Term]) -> bool:

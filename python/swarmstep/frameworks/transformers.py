@@ -92,9 +92,12 @@ class Trainer(transformers.Trainer):
         """Each batch's loss is its own mean, over the number of batches. Many models ignore `num_items_in_batch`."""
         batches, before = self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps
         self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = 1, batches
+        # A loss of the user's may divide by this too.
+        setting, self.args.gradient_accumulation_steps = self.args.gradient_accumulation_steps, 1
         try:
             loss = super().training_step(model, inputs, self._items_in(inputs)) / batches
         finally:
+            self.args.gradient_accumulation_steps = setting
             self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = batches, before
         self.swarm.note_backward(loss, batches)
         return loss
