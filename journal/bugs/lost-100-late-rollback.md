@@ -32,3 +32,16 @@ In `crates/protocol/tests/hostile/rollbacks.rs`: `an_order_is_given_to_nobody_on
 
 A rollback takes two short looks more. The copying happened after the order before, and now happens before it. A rollback that is given up after signing leaves one state on each holder until the next order,
 and a hostile holder could still deliver it. In a run that is still at version 3000 nothing is copied, and a peer of that version keeps the state only while it lends it.
+
+## Attacks
+
+An independent test made about 90 rollbacks and forced recoveries among three to seven peers, most with a cut, kill, freeze, wipe or Ctrl-C at some stage. The key was online or offline, and some runs were being
+upgraded one peer at a time. Each run was left as it was, or rolled back whole. It found [LOST 280](lost-280-spare-copy-beside-the-only-one.md), [HANG 281](hang-281-reserved-states-fill-disks.md), and these, which are fixed:
+
+| what happened | fix |
+| --- | --- |
+| Peers that waited for a lost checkpoint had no holders, so nobody copied a rollback's target, and it took `--force` | such a peer asks three of the order's voters |
+| `recover` signed a warrant for voters who had left during its prompt, and that barred the next one | with the key online and without `--force` it asks the swarm again first |
+| A forced order held the whole state in memory for its spare copy | it fetches 64 chunks at a time |
+| `sign --abandon` withdrew an order that had long been in force, so overruled voters confirmed an amendment | it refuses once a signed request has shown that peers have the order |
+| It could not withdraw the first of two orders, and left a copy of the folder sure of itself | it takes them in turn, and refuses a copy's |

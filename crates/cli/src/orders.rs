@@ -169,7 +169,10 @@ pub enum Problem {
     TooFewCopies { have: usize, needed: usize },
     #[error("{}. Nothing was signed: if it cannot be helped, give --force", Obstacle::Risk(Risk::MissedOrder))]
     Overruled,
-    #[error("this folder has signed no order")]
+    #[error(
+        "there is no order to abandon: this folder has signed none, or peers have had its last, or it signed that as a copy. A \
+         warrant or an amendment that was never pasted needs nothing"
+    )]
     NoOrder,
     #[error("nothing was signed, since the answer was not \"yes\"")]
     Declined,
@@ -367,6 +370,8 @@ impl Options {
         let approval = match self.ask(visit, request)? {
             Some(line) if line.is_empty() && self.force => return Ok(false),
             Some(line) => text_or_file(&line)?,
+            // Even a warrant that has no effect stands in the way of the next. With --force an order follows it.
+            None if !self.yes && !self.force && !visit.are_signers_there(request)? => return Err(Problem::Stale.into()),
             None => Office::open(&self.dir)?.approve(request, risk)?,
         };
         let warrant = request.signed_warrant(&run, &approval).ok_or(Problem::Forged)?;
@@ -422,6 +427,9 @@ impl Options {
              restart that. Delete it once the run has saved again.",
             visit.keep_copy(draft)?.display()
         );
+        if self.offline {
+            println!("COPY IT TO ANOTHER DISK NOW: it is in a peer's folder, and would be lost with that peer's own.");
+        }
         Ok(true)
     }
 

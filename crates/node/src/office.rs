@@ -11,6 +11,7 @@
 //! | `unsent` | the names that are listed as invited, though their invitation has yet to be written, one to a line |
 //! | `orders` | the era of each forced recovery and rollback that has been signed, one to a line |
 //! | `withheld-orders` | the eras of those that were never put in force |
+//! | `final-order` | the era of the newest that cannot be abandoned |
 //! | `spare-states/` | the states of forced orders that too few peers had |
 //! | `warrants` | the id, the handover and the signers of each warrant that has been signed, one to a line |
 //! | `amendments` | the last list of amendments that has been signed |

@@ -16,7 +16,7 @@ use swarmstep_protocol::{
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
-use swarmstep_trust::{Invitation, Name, Place, Revocation, SignedCharter};
+use swarmstep_trust::{Invitation, Name, Place, Request, Revocation, SignedCharter, Subject};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -37,6 +37,8 @@ const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 const RENDEZVOUS_PATIENCE: Duration = Duration::from_secs(40);
 /// Where an order's state is kept if too few peers have it.
 const SPARE_FOLDER: &str = "spare-states";
+/// That copy is fetched so many chunks at a time, since the whole state may not fit in memory.
+const COPY_BATCH: u32 = 64;
 /// A visitor sends nothing but requests and anchors.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
@@ -329,15 +331,26 @@ impl Visit {
     pub fn keep_copy(&mut self, draft: &Draft) -> Result<PathBuf, FetchError> {
         let charter = self.charter.charter().clone();
         self.total_bytes = Some(charter.model.state_values() * size_of::<f32>() as u64);
-        self.visitor.fetch_again();
-        let StateCopy { seal, chunks, .. } = self.outcome()?;
+        let (folder, count) = (self.folder.join(SPARE_FOLDER), charter.model.state_chunks());
+        let (seal, mut failure) = (self.outcome()?.seal, None);
+        (seal.rank() == draft.state).then_some(()).ok_or(VisitError::NoState)?;
+        let batches = (0..count).step_by(COPY_BATCH as usize).map_while(|first| {
+            self.visitor.fetch_again(first..count.min(first + COPY_BATCH));
+            self.outcome().map_err(|error| failure = Some(error)).ok()?.chunks
+        });
+        let state = batches.flatten().map(|(_, chunk)| chunk.coded().decode());
+        let written = disk::write_spare_state(&folder, &charter.model, &seal, state);
         self.finish_progress();
-        let state = Vec::from_iter(chunks.into_iter().flatten().map(|(_, chunk)| chunk.coded().decode()));
-        if seal.rank() != draft.state || state.len() != seal.state.0.len() {
-            return Err(VisitError::NoState.into());
-        }
-        let folder = self.folder.join(SPARE_FOLDER);
-        Ok(disk::write_spare_state(&folder, &charter.model, &seal, state).map_err(StartError::from)?)
+        failure.map_or(Ok(()), Err)?;
+        Ok(written.map_err(StartError::from)?)
+    }
+
+    /// Asks the swarm once more, if the request is for a warrant. See [`Visitor::are_signers_there`].
+    pub fn are_signers_there(&mut self, request: &Request) -> Result<bool, FetchError> {
+        let Subject::Warrant(warrant) = &request.subject else { return Ok(true) };
+        self.visitor.tick(self.clock.now());
+        self.visitor.look_again();
+        self.until(|visitor| visitor.are_signers_there(warrant))
     }
 
     /// Hands over a signed order, and waits so long at most for it to take effect.

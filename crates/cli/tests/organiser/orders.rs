@@ -563,3 +563,60 @@ fn a_disk_whose_log_has_lost_a_rollback_exports_only_a_state_that_is_named() {
     run.succeed(&format!("{export} {seal}"));
     assert_eq!(run.exported_steps(), steps);
 }
+
+#[test]
+fn only_orders_that_no_peer_has_shown_and_no_copy_has_signed_can_be_abandoned() {
+    let (run, ..) = &swarm("");
+    let (_, mut request) = request(run, "ada", Wish::Best);
+    let sign = |folder: &str, request: &Request| {
+        let office = Office::open(&run.path(folder)).unwrap();
+        let approval = office.approve(request, office.risk(request).unwrap()).unwrap();
+        request.signed_order(&office.charter().run(), &approval).unwrap().body.id.era
+    };
+    let delivered = sign("office", &request);
+    request.basis.signed_ids.insert(delivered);
+    (0..2).for_each(|_| _ = sign("office", &request));
+    (0..2).for_each(|_| _ = run.succeed("sign --abandon --dir office"));
+    assert_eq!(Office::open(&run.path("office")).unwrap().risk(&request).unwrap(), None);
+    run.attempt("sign --abandon --dir office").assert_refused("no order to abandon");
+
+    shell(run, "cp -r office backup");
+    sign("backup", &request);
+    run.attempt("sign --abandon --dir backup").assert_refused("no order to abandon");
+}
+
+#[test]
+fn voters_who_wait_for_a_lost_checkpoint_copy_the_one_that_a_rollback_goes_to() {
+    let (run, helpers, trainer, steps) = swarm("");
+    let target = past_floor(&run, &trainer, steps);
+    helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
+    drop((helpers, trainer));
+    for name in ["first", "ada", "ben", "trainer"] {
+        _ = fs::remove_dir_all(run.path(name).join("updates"));
+        for file in fs::read_dir(run.path(name).join("states")).unwrap().map(|entry| entry.unwrap().path()) {
+            if name != "first" || !file.to_string_lossy().contains(&target.seal.to_string()) {
+                fs::remove_file(file).unwrap();
+            }
+        }
+    }
+    let first = run.start("first", "");
+    let others = ["ada", "ben"].map(|name| run.start(name, &format!("--peer {}", first.place)));
+    let peers = String::from_iter(others.iter().chain([&first]).map(|peer| format!(" --peer {}", peer.place)));
+    let said = run.succeed(&format!("rollback --to {} --dir office --yes{peers}", target.epoch));
+    assert!(said.contains("In effect"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 280")]
+fn an_offline_order_keeps_its_spare_copy_outside_the_holders_folder() {
+    let (run, helpers, trainer, _) = swarm("");
+    helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
+    drop((helpers, trainer));
+    let _ada = run.start("ada", "");
+    let rollback = format!("rollback --to {} --dir ada --offline --force", run.anchor("ada").floor.rank.epoch);
+    let outcome = answering(&run, &rollback, "swarmstep_request_", |line| {
+        Office::open(&run.path("office")).unwrap().approve(&line.parse().unwrap(), None).unwrap().to_string()
+    });
+    assert!(outcome.succeeded, "{}", outcome.said);
+    assert!(!run.path("ada/spare-states").exists(), "known issue LOST 280: one disk has both copies");
+}

@@ -84,8 +84,7 @@ fn recover_on_a_timer_signs_nothing_until_voters_are_back_who_know_all_that_was_
     assert!(run.exported_steps() == last && said.contains("the newest saved checkpoint"), "{said}");
 }
 
-#[test]
-fn recover_on_a_timer_signs_for_three_of_five_voters() {
+fn five_in_a_blackout() -> Run {
     let (run, helpers, trainer, _) = friends();
     let dan = run.join("dan", &helpers[0], "");
     trainer.until(|seal| seal.roster.0.len() == 5);
@@ -93,6 +92,12 @@ fn recover_on_a_timer_signs_for_three_of_five_voters() {
     // Were they killed one by one, the last four might hand over.
     helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
     drop((helpers, dan, trainer));
+    run
+}
+
+#[test]
+fn recover_on_a_timer_signs_for_three_of_five_voters() {
+    let run = five_in_a_blackout();
     let [_, ada] = &wake(&run, ["ada", "ben"]);
     let _cleo = run.start("cleo", &format!("--peer {}", ada.place));
     let said = run.succeed(RECOVER);
@@ -214,4 +219,18 @@ fn an_offline_key_refuses_a_warrant_that_could_fork_the_log_and_signs_an_order_b
         outcome.said.lines().last().unwrap().into()
     });
     assert!(said.succeeded && requests == 2 && run.anchor("cleo").id.era > 0, "{}", said.said);
+}
+
+#[test]
+fn no_warrant_is_signed_for_a_voter_who_has_left_during_the_prompt() {
+    let run = five_in_a_blackout();
+    let [ben, ada] = wake(&run, ["ada", "ben"]);
+    let _cleo = run.start("cleo", &format!("--peer {}", ada.place));
+    let mut ben = Some(ben);
+    let outcome = answering(&run, "recover --dir office", "The new voters", |_| {
+        drop(ben.take());
+        "yes".into()
+    });
+    outcome.assert_refused("the swarm has changed");
+    assert!(has_signed_nothing(&run));
 }

@@ -58,7 +58,7 @@ pub(crate) fn write_spare_state(
     folder: &Path,
     model: &Model,
     seal: &Seal,
-    state: Vec<Chunk>,
+    state: impl IntoIterator<Item = Chunk>,
 ) -> Result<PathBuf, FolderError> {
     file::create_folder(folder)?;
     let states = States { folder: folder.into() };

@@ -14,6 +14,8 @@ pub(super) const ORDERS_FILE: &str = "orders";
 pub(super) const WARRANTS_FILE: &str = "warrants";
 /// The eras of the orders that were signed here and never put in force.
 const WITHHELD_FILE: &str = "withheld-orders";
+/// The era up to which no order can be abandoned: peers have shown it, or it has made a copy of the folder sure of itself.
+const FINAL_FILE: &str = "final-order";
 /// A new id is above every known one by a random number up to this, so that two copies of a folder choose different ones.
 const ID_SPREAD: u64 = 1 << 32;
 
@@ -110,18 +112,15 @@ impl Office {
     /// As [`approve`](Self::approve), for an order that the caller delivers only after [`release`](Self::release). If it
     /// never gets that far, no peer is expected to have the order.
     pub fn approve_withheld(&self, request: &Request, accepted: Option<Risk>) -> Result<Approval, OfficeError> {
-        // A copy of the folder is sure of itself once it has signed an order, which is right only if the peers take that.
-        let is_sure = self.knows_all_orders()?;
         let approval = self.approve(request, accepted)?;
-        if is_sure {
-            self.withhold_last_order()?;
-        }
+        self.withhold_last_order()?;
         Ok(approval)
     }
 
-    /// Notes that the last order that was signed here has not been delivered. False if there is none.
+    /// Notes that the last order which is not yet withheld has not been delivered. False if there is none, or it is final.
     pub fn withhold_last_order(&self) -> Result<bool, OfficeError> {
-        let Some(&era) = self.eras()?.last() else { return Ok(false) };
+        let (last, last_final) = ((&self.eras()? - &self.withheld()?).pop_last(), self.final_era()?);
+        let Some(era) = last.filter(|_| last > last_final) else { return Ok(false) };
         self.write_withheld(&(&self.withheld()? | &[era].into())).map(|()| true)
     }
 
@@ -129,6 +128,19 @@ impl Office {
     pub fn release(&self, era: u64) -> Result<(), OfficeError> {
         (self.last_id()? == era).then_some(()).ok_or(OfficeError::SignedMeanwhile)?;
         self.write_withheld(&(&self.withheld()? - &[era].into()))
+    }
+
+    fn final_era(&self) -> Result<Option<u64>, OfficeError> {
+        Ok(self.lines(FINAL_FILE, |line| line.parse().ok())?.pop())
+    }
+
+    fn make_final(&self, era: Option<u64>) -> Result<(), OfficeError> {
+        match era {
+            Some(era) if Some(era) > self.final_era()? => {
+                Ok(file::write(&self.folder.join(FINAL_FILE), format!("{era}\n").as_bytes())?)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn withheld(&self) -> Result<BTreeSet<u64>, OfficeError> {
@@ -147,6 +159,7 @@ impl Office {
         if self.risk(request)? > accepted {
             return Err(OfficeError::SignedMeanwhile);
         }
+        self.make_final((&self.eras()? & &request.basis.signed_ids).pop_last())?;
         if matches!(request.subject, Subject::Amendments { .. }) {
             return self.approve_amendments(request);
         }
@@ -162,6 +175,8 @@ impl Office {
                 (WARRANTS_FILE, warrants.iter().map(Warranted::line).collect())
             }
             _ => {
+                // A copy is sure of itself once it has signed an order, which is right only if the peers take that.
+                self.make_final((!self.knows_all_orders()?).then_some(id))?;
                 eras.insert(id);
                 (ORDERS_FILE, eras.iter().map(|era| format!("{era}\n")).collect())
             }

@@ -278,6 +278,11 @@ impl Context {
         peer == self.me.id || self.signs.get(&peer).is_some_and(recent)
     }
 
+    /// The peers of which that is so, in no order.
+    pub fn heard_lately(&self) -> impl Iterator<Item = PeerId> {
+        self.signs.keys().copied().filter(|&peer| self.has_heard_lately(peer))
+    }
+
     /// Whether a peer that owes a word every second, and gave its last at `spoke`, still counts as there. Bytes are a
     /// sign of life too, so a peer on a slow or full link is not taken for dead.
     pub fn is_present(&self, peer: PeerId, spoke: Time) -> bool {

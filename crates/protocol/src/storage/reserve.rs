@@ -4,7 +4,7 @@
 //! Each reads its copy back, and notes in its vote file that it is reserved. That lasts until the log has this order or a
 //! later one: a peer may take the order, go off, and bring it back weeks later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ use crate::replica::Replica;
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::anchor::{Anchor, AnchorError, AnchorId, MAX_VOTERS};
-use crate::types::branch::Rank;
-use crate::types::ids::{PeerId, PeerKey};
+use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
+use crate::types::ids::{Contact, PeerId, PeerKey};
 use crate::types::payload::Payload;
 use crate::types::seal::Seal;
 use crate::types::time::Time;
@@ -45,6 +45,10 @@ impl Reservation {
     /// The order's era, if this is its floor.
     pub fn era_of(&self, rank: Rank) -> Option<u64> {
         (self.seal.rank() == rank).then_some(self.order.body.id.era)
+    }
+
+    fn has_voter(&self, peer: PeerId) -> bool {
+        self.order.body.voters.iter().any(|voters| voters.get(&peer.key).is_some())
     }
 
     pub fn on_loaded(&mut self, cx: &Context, exchange: &mut Exchange, (seal, state): &(Seal, Arc<[Payload]>)) {
@@ -96,12 +100,23 @@ impl Checkpoints {
 
     /// See [`Visit::Reserved`].
     pub fn on_reserved(&mut self, cx: &mut Context, from: PeerId, answer: Reserved) {
-        let is_asked = self.holders_and_spares(cx).iter().any(|it| it.id == from);
+        let is_asked = self.holders_and_spares(cx).iter().any(|it| it.id == from)
+            || self.reservation.as_ref().is_some_and(|it| it.has_voter(from));
         if let Some(reservation) = self.reservation.as_mut().filter(|it| is_asked && it.order.body.id.era == answer.era)
         {
             reservation.answers.insert(from.key, (cx.now, answer));
             cx.wake_soon();
         }
+    }
+
+    /// Who is to copy the state. A peer that waits for a lost checkpoint has no holders, so it turns to the order's voters.
+    fn to_ask(&self, cx: &Context, reservation: &Reservation) -> Vec<Contact> {
+        let mut peers = self.holders_and_spares(cx);
+        if peers.iter().filter(|it| cx.has_heard_lately(it.id)).count() < HOLDERS_TO_SAVE {
+            let voters = BTreeSet::from_iter(cx.heard_lately().filter(|&peer| reservation.has_voter(peer)));
+            peers.extend(voters.into_iter().take(HOLDERS_TO_SAVE).map(Contact::from));
+        }
+        peers
     }
 
     /// Whether a state is to be reserved that is not on the disk yet.
@@ -136,7 +151,7 @@ impl Checkpoints {
         let may_ask = exchange.whole(root).is_some() && replica.tip().next_charter(&cx.charter).speaks_3001();
         if may_ask && std::mem::take(&mut it.is_to_pass_on) {
             let request = Reserve { order: it.order.clone(), seal: it.seal.unchecked(), is_from_holder: true };
-            tell(cx, self.holders_and_spares(cx), &Message::Visit(Box::new(Visit::Reserve(Box::new(request)))));
+            tell(cx, self.to_ask(cx, &it), &Message::Visit(Box::new(Visit::Reserve(Box::new(request)))));
         }
 
         let record = synced.and_then(|records| records.get(&rank.seal));
@@ -145,9 +160,10 @@ impl Checkpoints {
         let keepers = keeps.then_some(cx.me.id.key).into_iter().chain(others.map(|(&peer, _)| peer));
         let own = Reserved { era, keepers: keepers.take(MAX_VOTERS).collect(), is_copying: is_coming && !keeps };
         let holders = self.holders_and_spares(cx);
+        let voters = Vec::from_iter(it.askers.keys().copied().filter(|&asker| it.has_voter(asker)));
         for (asker, (_, told)) in &mut it.askers {
             // Two holders that have asked each other must not keep each other's copies going for ever.
-            let is_visitor = holders.iter().all(|holder| holder.id != *asker);
+            let is_visitor = holders.iter().all(|holder| holder.id != *asker) && !voters.contains(asker);
             let is_copying = own.is_copying || is_visitor && it.answers.values().any(|(_, it)| it.is_copying);
             let answer = Reserved { is_copying, ..own.clone() };
             if told.replace(answer.clone()).as_ref() != Some(&answer) {

@@ -201,6 +201,18 @@ fn disks_that_are_full_after_a_rollback_make_room() {
     assert!(saves_after_rollback(swarm));
 }
 
+#[test]
+#[should_panic(expected = "known issue HANG 281")]
+fn a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    reserve(swarm, &mut visitor, &order);
+    assert!(saves(swarm, &[0], 8));
+    (0..VOTERS).for_each(|index| swarm.disk(index).room = Some(2));
+    wait(swarm, 4 * STALE);
+    assert_eq!(holders(swarm, draft.state), 0, "known issue HANG 281: a reserved state stays on a full disk");
+}
+
 /// Whether three disks have every saved checkpoint after so many more updates, with no limit on their room.
 fn keeps_all(updates: u64) -> bool {
     let swarm = &mut settled(u64::MAX);

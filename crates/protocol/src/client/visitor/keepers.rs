@@ -1,6 +1,7 @@
 //! Getting a signed order's state onto three disks, before the order is put in force.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use super::Visitor;
@@ -44,10 +45,12 @@ impl Visitor {
         Some(self.keepers()).filter(|&keepers| keepers >= most || has_waited)
     }
 
-    /// Fetches the verified state once more, and this time keeps its chunks. See [`Self::outcome`].
-    pub fn fetch_again(&mut self) {
+    /// Fetches some chunks of the verified state once more, and this time keeps them. See [`Self::outcome`].
+    pub fn fetch_again(&mut self, chunks: Range<u32>) {
         if let Some(done) = self.download.take() {
-            let again = self.download.insert(Download::new(done.seal.clone(), done.era, &self.wanted.0, true));
+            let wanted = Vec::from_iter(chunks.clone());
+            let again = self.download.insert(Download::new(done.seal.clone(), done.era, &wanted, true));
+            again.bytes = if chunks.start == 0 { 0 } else { done.bytes };
             done.lenders().for_each(|lender| again.add(lender));
             self.progress_at = self.survey.now;
             self.survey.hurry();

@@ -181,6 +181,13 @@ impl Visitor {
         }
     }
 
+    /// Whether all the signers of a warrant have been there since the [last look](Self::look_again), once that is known.
+    pub fn are_signers_there(&self, warrant: &Warrant) -> Option<bool> {
+        let (present, _) = signers_and_absent(&self.survey.anchors, &self.survey.surely_present());
+        let are_there = warrant.signers.iter().all(|signer| present.contains(signer));
+        (are_there || self.survey.is_renewal_over()).then_some(are_there)
+    }
+
     /// Begins to hand a signed warrant to every peer in reach.
     pub fn deliver_warrant(&mut self, warrant: Warrant) {
         _ = self.survey.anchors.add_warrant(warrant.clone(), &*self.survey.verifier);
