@@ -23,3 +23,7 @@ Fewer unknown ones are counted and said. `init` refuses shards of only token 0.
 ## Cost, and what is left
 
 A tokenizer may still change case or blanks, or drop punctuation, if it was made to.
+
+## Attacks
+
+An independent test found that a tokenizer with no token for the unknown dropped signs, line ends and single bytes of a letter, unsaid. A broken letter is now refused, and dropped signs are named.

@@ -23,3 +23,8 @@ file that `weights` names.
 ## Cost, and what is left
 
 A checkpoint with a harmless spare head must be saved anew. `init` builds the model twice.
+
+## Attacks
+
+An independent test found that EleutherAI/gpt-neo-125m was refused for the attention masks in its checkpoint. These are now passed over.
+Pythia, SmolLM2, distilgpt2 and tiny models of 121 kinds gave the same logits as `from_pretrained`. Llama 4 and Mllama with their vision parts are refused, and must be saved anew.

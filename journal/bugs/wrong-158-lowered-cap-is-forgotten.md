@@ -23,3 +23,8 @@ gives caps to the folder, since in the unit they would undo a later one at each 
 ## Cost, and what is left
 
 `service install` with a cap needs `train` stopped. A first `join` that never finds the swarm makes no folder, and so keeps nothing.
+
+## Attacks
+
+An independent test found that `service install --max-monthly none` left the old cap in force, since `train` fell back on `consent.json`. The service now changes that file too.
+A folder of 31daad28 kept its caps, and a damaged `caps.json` was refused. A first `join` whose port is taken keeps nothing either. A `train` that waits for the next month must be restarted to see a raised cap.

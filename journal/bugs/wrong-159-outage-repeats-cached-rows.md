@@ -21,3 +21,12 @@ A shard is left out only once another, chosen at random, could be fetched, and i
 ## Cost, and what is left
 
 A trainer is idle in an outage, and for up to ten minutes after a long one. A lost shard costs two more downloads.
+
+## Attacks
+
+An independent test found two regressions before the release. Both have tests in `python/tests/test_shards.py`.
+
+- One damaged shard in a `--shards` copy stopped the trainer for good, if the run's own source was out of reach. A folder that has nine tenths of the shards is now probed too.
+- With a server that failed 30% of its requests, a trainer made 65 epochs in 90 s where 31daad28 made 294, in one run each. Three probes in a row may now fail before the first wait.
+
+A lowered cache kept to its size, and training went on 6 s after a short outage.

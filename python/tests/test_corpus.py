@@ -80,3 +80,12 @@ def test_a_tokenizer_that_would_lose_the_text_is_refused(tmp_path, make, words):
     with pytest.raises(JobError, match=words):
         sharded(tmp_path, {"a.jsonl": lines.encode()}, f"--tokenizer={tmp_path}/model")
     assert not (tmp_path / "out/index.json").exists()
+
+
+def test_half_a_letter_is_refused_and_dropped_signs_are_named(tmp_path, capsys):
+    # Ã stands for the first of the two bytes of ü.
+    GPT2Tokenizer(numbered(["<|endoftext|>", "Ã", *string.ascii_letters]), []).save_pretrained(tmp_path / "model")
+    with pytest.raises(JobError, match="would drop every 'ü'"):
+        sharded(tmp_path, {"a.txt": "grün".encode()}, f"--tokenizer={tmp_path}/model")
+    sharded(tmp_path, {"a.txt": b"a=b\n"}, f"--tokenizer={tmp_path}/model")
+    assert r"drops 2 kinds of sign, such as '\n='" in capsys.readouterr().err

@@ -6,10 +6,12 @@ import math
 import pytest
 import swarmstep
 import torch
+from runs import KnownIssue
 from safetensors.torch import load_file, save_file
 from swarmstep import _core
 from swarmstep.jobs import description, models, shard
 from test_train import CONFIG, MODEL_JOB, RUN, TEXT, prepared
+from transformers import GPT2Tokenizer
 
 SIZES = {"vocab_size": 128, "hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1}
 SIZES |= {"num_attention_heads": 2, "num_key_value_heads": 2}
@@ -130,3 +132,19 @@ def test_weights_that_do_not_fit_the_jobs_model_are_refused(folder, capfd):
 )
 def test_a_source_from_which_nothing_could_be_fetched_is_refused(folder, source):
     assert answer(folder, CONFIG, sources=[source])["key"] == "sources"
+
+
+def test_the_attention_masks_in_an_older_checkpoint_are_not_to_spare(folder):
+    neo = SIZES | {"model_type": "gpt_neo", "num_layers": 1, "attention_types": [[["global"], 1]]}
+    models.build(models.configure(neo)).save_pretrained(folder / "neo")
+    tensors = {name: tensor.clone() for name, tensor in load_file(folder / "neo/model.safetensors").items()}
+    masks = {f"transformer.h.0.attn.attention.{name}": torch.ones(1) for name in ("bias", "masked_bias")}
+    save_file(tensors | masks, folder / "neo/model.safetensors", {"format": "pt"})
+    assert "problem" not in prepared(folder, model="neo")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 290: `init` does not compare the tokenizers")
+def test_shards_of_another_tokenizer_than_the_models_are_not_signed_unsaid(folder, base, capsys):
+    GPT2Tokenizer({"<|endoftext|>": 0, "a": 1, "b": 2}, []).save_pretrained(folder / "base")
+    if "--tokenizer" not in prepared(folder, model="base").get("problem", "") + capsys.readouterr().err:
+        raise KnownIssue

@@ -167,3 +167,24 @@ def test_a_server_whose_headers_never_end_is_given_up(tmp_path, monkeypatch):
             assert ThreadPoolExecutor().submit(shards.rows, [0]).result(PATIENCE_S) is not None
         finally:
             is_over.set()
+
+
+def test_a_whole_copy_with_one_bad_shard_is_no_outage_but_a_part_of_one_is(tmp_path):
+    index, sources = make(tmp_path), [f"{tmp_path}/out", f"{tmp_path}/the-organisers"]
+    (tmp_path / "out" / index.file_name(0)).unlink()
+    shards = Shards(index, sources, None, 0)
+    assert shards.rows([0]) is None and not shards.is_outage()
+    for number in range(1, 5):
+        (tmp_path / "out" / index.file_name(number)).unlink()
+    shards = Shards(index, sources, None, 0)
+    assert shards.rows([0]) is None and shards.is_outage()
+
+
+def test_one_probe_that_fails_costs_no_wait(tmp_path, server, monkeypatch):
+    index, probed = make(tmp_path), iter([1, 2])
+    for number in (0, 1):
+        (tmp_path / "out" / index.file_name(number)).unlink()
+    monkeypatch.setattr(cache.time, "monotonic", lambda: 0.0)
+    monkeypatch.setattr(cache.random, "randrange", lambda *_: next(probed))
+    shards = Shards(index, [server[0]], None, 0)
+    assert shards.rows([0]) is None and [shards.is_outage(), shards.is_outage()] == [True, False]

@@ -76,6 +76,19 @@ def test_the_service_has_the_switches_and_paths_and_leaves_caps_to_the_folder(of
     assert "--max-monthly" not in unit and kept(office.first_folder)["max_monthly_bytes"] == 5e9
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="systemd is Linux's")
+def test_a_cap_that_the_service_lifts_does_not_come_back(office, tmp_path):
+    init(office, tmp_path)
+    words = [f"--dir={office.first_folder}", "--yes", "--device=none", *ON_LOOPBACK]
+    with mock.patch.dict(os.environ, XDG_CONFIG_HOME=str(tmp_path)):
+        with pytest.raises(JobError, match="device"):
+            train.main([*words, "--max-monthly=1GB"])
+        service.main(["install", words[0], "--max-monthly=none"])
+        with pytest.raises(JobError, match="device"):
+            train.main(words)
+    assert kept(office.first_folder)["max_monthly_bytes"] is None
+
+
 def test_a_paused_trainer_is_shown_truly_leaves_a_closed_run_and_does_not_wait_for_it_again(office, tmp_path):
     init(office, tmp_path)
     first, folder = office.first(), tmp_path / "ada"

@@ -20,6 +20,8 @@ _SHARDS_IN_MEMORY = 4
 _FIRST_RETRY_S, _LAST_RETRY_S = 5.0, 600.0
 _FREE_FAILURES_OF_A_SERVER = 3
 """A sound server may lack a few shards."""
+_MOST_MISSING = 0.1
+"""The share of the shards that a folder may lack, and still stand in for the run's sources."""
 _BETWEEN_WARNINGS_S = 60
 
 
@@ -56,7 +58,7 @@ class Shards:
         self._shard = functools.lru_cache(_SHARDS_IN_MEMORY)(self._load)
         self._failing_shards = defaultdict[int, _Backoff](_Backoff)
         self._failing_servers = defaultdict[str, _Backoff](lambda: _Backoff(_FREE_FAILURES_OF_A_SERVER))
-        self._probes = _Backoff()
+        self._probes = _Backoff(_FREE_FAILURES_OF_A_SERVER)
         # What last went wrong with each source.
         self._problems: dict[str, str] = {}
         # The shard for which `rows` last failed, and those that failed while others could be had.
@@ -96,18 +98,25 @@ class Shards:
         return False
 
     def _has_another(self, shard: int) -> bool:
-        """Tries one at random. A folder beside the run's own sources is not asked, as it may have only a part."""
+        """Tries one at random. A folder with only a part of the shards is not asked, as it is like a cache."""
         count = len(self._index.hashes)
         if count == 1 or not self._probes.is_over():
             return False
-        places = [it for it in self._sources if is_url(it)] or self._sources[-1:]
+        places = [it for it in self._sources if is_url(it) or self._is_nearly_whole(it)] or self._sources[-1:]
         try:
             self._fetch((shard + random.randrange(1, count)) % count, places)
         except Unavailable:
             self._probes.fail()
             return False
-        self._probes = _Backoff()
+        self._probes = _Backoff(_FREE_FAILURES_OF_A_SERVER)
         return True
+
+    def _is_nearly_whole(self, folder: str) -> bool:
+        try:
+            missing = self._names - {it.name for it in Path(folder).iterdir()}
+        except OSError:
+            return False
+        return len(missing) <= max(1, _MOST_MISSING * len(self._names))
 
     def _warn(self, action: str, subject: str) -> None:
         if (now := time.monotonic()) >= self._quiet_until[action]:

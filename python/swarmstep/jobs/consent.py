@@ -69,8 +69,17 @@ def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, ca
 def record(preview: Preview, cap: int) -> None:
     """The cap is here too, for a folder that has lost its own record of it."""
     if cap != _agreed_cap(preview):
-        answers = json.dumps({"run": preview.run, "max_monthly_bytes": cap})
-        _core.replace_file(str(Path(preview.folder, CONSENT_FILE)), answers)
+        _write(Path(preview.folder), preview.run, cap)
+
+
+def change_cap(folder: Path, cap: int) -> None:
+    """Without this, the cap that was first agreed to would come back once it is lifted."""
+    with suppress(OSError, KeyError, TypeError, ValueError):
+        _write(folder, json.loads((folder / CONSENT_FILE).read_text())["run"], cap)
+
+
+def _write(folder: Path, run: str, cap: int) -> None:
+    _core.replace_file(str(folder / CONSENT_FILE), json.dumps({"run": run, "max_monthly_bytes": cap}))
 
 
 def _agreed_cap(preview: Preview) -> int | None:

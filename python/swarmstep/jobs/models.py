@@ -38,6 +38,11 @@ def load(name: str, config: PretrainedConfig) -> PreTrainedModel:
     except Exception as error:
         raise JobError(f"cannot load {name} from safetensors: {first_line(error)}") from error
     model, report = loaded
+    # Older versions of transformers saved attention masks too, which a model now makes for itself.
+    buffers = dict(model.named_buffers())
+    report["unexpected_keys"] = [
+        it for it in report["unexpected_keys"] if it not in buffers and not it.endswith(".masked_bias")
+    ]
     for kind, flaw in [("missing_keys", "lacks {} of the model's tensors"), ("unexpected_keys", "has {} to spare")]:
         if names := sorted(report[kind]):
             raise JobError(

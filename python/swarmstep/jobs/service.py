@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .. import _core
 from ..errors import JobError
-from . import train
+from . import consent, train
 from .pauses import trainers_folder
 from .sources import is_url
 from .terminal import say
@@ -77,6 +77,8 @@ def _keep_limits(words: list[str], folder: Path) -> list[str]:
     limits = given.max_upload, given.max_monthly, given.history, given.cache
     if others != words and not _core.keep_limits(None, str(folder), *limits, no_upnp=False)[0]:
         raise JobError(f"cannot write the limits to {folder}: give them to `swarmstep train`, and leave them out here")
+    if given.max_monthly is not None:
+        consent.change_cap(folder, given.max_monthly)
     return others
 
 

@@ -9,6 +9,8 @@ from .terminal import first_line, say
 
 _MOST_UNKNOWN = 0.1
 """The share of the tokens that may stand for text which the tokenizer cannot spell."""
+_BROKEN_LETTER = "\ufffd"
+"""What a letter is decoded as once it has lost some of its bytes."""
 
 
 class Tokenizer:
@@ -42,7 +44,7 @@ class _Pretrained(Tokenizer):
             raise JobError(f"{name} has no tokenizer's files: save the tokenizer there too, or name its model")
         self._name, self._loaded = name, loaded
         self.separator = [] if loaded.eos_token_id is None else [loaded.eos_token_id]
-        self._letters = set[str]()
+        self._letters, self._dropped_signs = set[str](), ""
         self._tokens = self._unknown = self._ends = 0
 
     def encode(self, pieces: list[str]) -> Sequence[Sequence[int]]:
@@ -62,6 +64,8 @@ class _Pretrained(Tokenizer):
             raise JobError(f"{unknown}: use a tokenizer that suits the text")
         if self._unknown > 0:
             say(f"Note: {unknown}.")
+        if signs := self._dropped_signs:
+            say(f"Note: {self._name} drops {len(signs):,} kinds of sign, such as {signs[:20]!r}.")
         if self._ends:
             say(f"Note: the text has {self._loaded.eos_token} {self._ends:,} times, and each ends a document.")
         if not self.separator:
@@ -74,6 +78,11 @@ class _Pretrained(Tokenizer):
     def _check_letters(self, new: set[str]) -> None:
         """A tokenizer that has no token for the unknown leaves it out."""
         self._letters |= new
-        for letter in sorted(filter(str.isalnum, new)):
-            if not self._loaded.decode(self._ids([letter])[0]).strip():
+        # Many tokenizers keep a blank only as a part of the next word.
+        for letter in sorted(new - {" ", _BROKEN_LETTER}):
+            ids = self._ids([letter])[0]
+            back = self._loaded.decode(ids)
+            if letter.isalnum() and (not back.strip() or _BROKEN_LETTER in back):
                 raise JobError(f"{self._name} would drop every {letter!r}: use a tokenizer that suits the text")
+            if not ids or _BROKEN_LETTER in back:
+                self._dropped_signs += letter
