@@ -71,6 +71,16 @@ The cost is high. These are the five friends of `crates/lab/tests/nights.rs`, wi
 | they switch off without a word | 98% | 75.3% |
 | the first peer reboots each night, and nobody claims it | 75.3% | 75.4%, and nothing is saved |
 
+### Attacks on the doubt
+
+An independent test of this fix forked the saved history with one snapshot, twice in two tries. The steward went back to when it was the only voter, and had a quorum by itself. A voter that had died earlier then brought
+an old list of three, which ended the doubt. The steward took its own quorum for proof that its disk was sound, signed a warrant with that voter, and they saved epoch 80 without epoch 75.
+A quorum in doubt now counts only while the doubt lasts, for warrants and for confirmations. `a_quorum_that_the_steward_had_in_doubt…` failed before. The models do not cover this.
+
+While the first peer awaited a claim, `export` said to start more peers, and `recover` that nothing was needed. Both now name `claim`.
+
+The same test showed the first two cases below on real peers. Rolling upgrades of two and three peers held, and so did 18 evenings on which three to nine peers left in a random order.
+
 ## What is left
 
 - **A voter in doubt still answers,** so that training need not wait. On a snapshot it and one other can call epochs backed that lack what was saved. None of those is saved, and the two logs conflict until `recover --force`.

@@ -102,7 +102,8 @@ fn remedy(error: &VisitError) -> &'static str {
         VisitError::NoAnswer => "name one with --peer HOST:PORT, or read a peer's disk with --dir DIR --offline",
         VisitError::TooFewPeers { .. } => "start more peers, or take the newest verified state with --newest",
         VisitError::TooFewVoters { .. } => {
-            "start more peers whose invitations may vote, or take the newest verified state with --newest"
+            "start more peers whose invitations may vote, or take the newest verified state with --newest. If three \
+             are online, see whether the first peer asks for swarmstep claim"
         }
         VisitError::NoneSavedYet { .. } => "wait, or take the newest verified state with --newest",
         VisitError::NoneKnown => {

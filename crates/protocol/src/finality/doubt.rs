@@ -12,11 +12,13 @@ use crate::types::ids::PeerKey;
 /// What one life of a peer knows of its own disk.
 pub(super) struct Doubt {
     is_lifted: bool,
+    /// Whether it has had a quorum while it was free of doubt. One that it had in doubt shows nothing about its disk.
+    pub is_current: bool,
 }
 
 impl Doubt {
     pub fn new(is_claimed: bool) -> Self {
-        Self { is_lifted: is_claimed }
+        Self { is_lifted: is_claimed, is_current: false }
     }
 
     pub fn holds(&self, cx: &Context) -> bool {
@@ -27,6 +29,7 @@ impl Doubt {
     pub fn advance(&mut self, cx: &Context, position: &Position) {
         let has_met_others = position.replica.assurance.has_quorum && cx.anchors.voters().can_save();
         self.is_lifted |= has_met_others || cx.anchors.newest().is_order();
+        self.is_current |= position.replica.assurance.has_quorum && !self.holds(cx);
     }
 
     /// So is the organiser's warrant.

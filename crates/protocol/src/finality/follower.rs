@@ -138,7 +138,7 @@ impl Follower {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
         self.doubt.advance(cx, position);
         let is_in_doubt = self.doubt.holds(cx);
-        self.steward.advance(cx, position, is_in_doubt);
+        self.steward.advance(cx, position, &self.doubt);
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
         let is_next = cx.anchors.warrants().iter().any(|warrant| warrant.next.get(&cx.me.id.key).is_some());
         if listed.is_none() && !duties.is_nominee && !is_next || cx.invitation.is_none() {

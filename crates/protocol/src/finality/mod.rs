@@ -109,6 +109,11 @@ impl Anchoring {
         self.follower.doubt.holds(cx)
     }
 
+    /// Whether a quorum has shown, since its start, that its disk is not an old one.
+    pub fn is_current(&self, cx: &Context) -> bool {
+        self.follower.doubt.is_current && !self.is_in_doubt(cx)
+    }
+
     /// This peer as a voter, if its invitation may vote and its file is on the disk.
     pub fn voter(&self, cx: &Context) -> Option<Voter> {
         self.file.voter(cx)

@@ -2,7 +2,8 @@
 //!
 //! Each of its warrants names it as a signer, so any two of them meet. It is no server: a quorum goes on without it.
 
-use super::{Position, doubt};
+use super::Position;
+use super::doubt::{self, Doubt};
 use crate::runtime::context::Context;
 use crate::types::anchor::log::{AnchorLog, Warrant};
 use crate::types::anchor::voters::{Consent, Voter, Voters};
@@ -15,6 +16,7 @@ use crate::types::timing::SILENCE;
 #[derive(Default)]
 pub(super) struct Steward {
     /// Whether it has had a quorum since it started. Until then its disk may be an old one that has forgotten a warrant.
+    /// A quorum that it had in doubt counts only while the doubt keeps the voters too few to save.
     is_current: bool,
     /// Those who its leader says would vote, and since when they have been the same.
     willing: Option<(Vec<Voter>, Time)>,
@@ -37,8 +39,9 @@ impl Steward {
     }
 
     /// Signs a warrant if those who are there need one, and have been the same for a moment.
-    pub fn advance(&mut self, cx: &mut Context, position: &Position, is_in_doubt: bool) {
-        self.is_current |= position.replica.assurance.has_quorum;
+    pub fn advance(&mut self, cx: &mut Context, position: &Position, doubt: &Doubt) {
+        let (is_in_doubt, has_quorum) = (doubt.holds(cx), position.replica.assurance.has_quorum);
+        self.is_current = doubt.is_current || is_in_doubt && (self.is_current || has_quorum);
         let (Some(consents), Some((willing, since))) = (self.consents.take(), &self.willing) else { return };
         // A fresh anchor shows that a quorum was there lately, unless a warrant made it.
         let is_stalled = cx.anchors.age(cx.now).is_none() || !cx.anchors.warrants().is_empty();

@@ -62,7 +62,7 @@ impl Peer {
             && !log.suffice(|voter| has_forgotten(&round.plan, voter))
             && log.is_blocking(|peer| round.plan.info_of(peer).is_some())
             && round.plan.elders().any(|info| info.started.is_some());
-        let is_current = self.has_had_quorum && !self.anchoring.is_in_doubt(&self.cx);
+        let is_current = self.anchoring.is_current(&self.cx);
         if is_wanted
             && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, is_current)
             && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)

@@ -127,3 +127,23 @@ fn a_last_state_that_two_peers_made_is_saved_once_others_come() {
         assert!(swarm.run(RECOVERY, is_saved, |_, _| {}), "after an end at {end_at}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue WRONG 295")]
+fn a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end() {
+    let mut swarm = crowd(0, charter(), LONER + 1, Duration::from_millis(200));
+    let changes = [Change::Halt(Some(Halt::Ended)), Change::Halt(None)];
+    let [end, resume] = [1, 2].map(|count| signed(ORGANISER, Epoch(1), &changes[..count]));
+    deliver(&mut swarm, 0, &end);
+    let has_ended = |swarm: &Swarm| {
+        let (tip, anchor) = (swarm.peer(LONER).snapshot().tip, swarm.peer(LONER).anchors().newest());
+        tip.halt().is_some() && anchor.backed == tip.rank() && anchor.floor.rank.closed == tip.closed
+    };
+    assert!(swarm.run(RECOVERY, has_ended, |_, _| {}) && swarm.peer(LONER).snapshot().finish.is_none());
+    swarm.freeze(LONER, RECOVERY);
+    swarm.tamper = Box::new(|it| ((it.from == LONER) == (it.to == LONER)).then_some(it));
+    deliver(&mut swarm, 0, &resume);
+    wait(&mut swarm, RECOVERY + Duration::from_secs(10));
+    assert!(swarm.peer(0).anchors().saved() > swarm.peer(LONER).anchors().saved());
+    assert!(swarm.peer(LONER).snapshot().finish.is_none(), "known issue WRONG 295");
+}

@@ -92,3 +92,26 @@ fn a_restarted_voter_among_few_trains_at_once_and_saves_once_it_is_claimed_or_th
         assert!(save(&mut swarm, &online), "{voters} voters, by a claim: {by_claim}");
     }
 }
+
+#[test]
+fn a_quorum_that_the_steward_had_in_doubt_does_not_count_among_voters_of_whom_it_then_hears() {
+    let mut swarm = with_voters(1, true);
+    let disk = swarm.disk(FIRST);
+    let snapshot = (disk.mark, disk.states.clone(), disk.updates.clone(), disk.votes.clone(), disk.handovers.clone());
+    for online in [&[FIRST][..], &[FIRST, 1, 2], &[FIRST, 1, 3]] {
+        only(&mut swarm, online);
+        wait(&mut swarm, RECOVERY);
+    }
+    assert!(swarm.peer(3).anchors().saved() > swarm.peer(2).anchors().saved());
+
+    let disk = swarm.disk(FIRST);
+    (disk.mark, disk.states, disk.updates, disk.votes, disk.handovers) = snapshot;
+    only(&mut swarm, &[FIRST]);
+    swarm.reboot(FIRST);
+    assert!(get_backed(&mut swarm, &[FIRST], RECOVERY));
+    only(&mut swarm, &[FIRST, 2, 4]);
+    [2, 4].into_iter().for_each(|index| swarm.reboot(index));
+    wait(&mut swarm, 3 * RECOVERY);
+    assert!(has_one_saved_history(&swarm));
+    assert!(swarm.peer(4).snapshot().is_held_back, "a newcomer was told a state that lacks what is saved");
+}
