@@ -16,7 +16,7 @@ Only the step has changed. Nothing in such a file tells a buffer from a frozen p
 
 ## Tests
 
-None.
+**No test reproduces it.** That takes an export of 5a969e5 with such a buffer, and the stored ones have none.
 
 ## What is left
 

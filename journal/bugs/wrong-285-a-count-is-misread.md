@@ -1,6 +1,6 @@
 # WRONG 285: Some ways of dividing a loss get the wrong weight
 
-**Open.**
+**Narrowed.** The first two losses below are now refused, since a divisor that is not whole, beside another, may be a constant.
 
 An independent test of batch weights found it, on two peers with batches of 3 and 6 rows. Each update differed from one process's, in silence.
 
@@ -19,4 +19,4 @@ Two losses that were exact at 31daad28 are refused for like reasons: `losses.sum
 
 ## What is left
 
-No fix was tried, since the loop's other divisors may be the number of accumulated batches. `step(weight=N)` makes all of these exact. `test_spellings.py` has the expected failure.
+The other two. No fix was tried, since the loop's other divisors may be the number of accumulated batches. `step(weight=N)` makes all of these exact. `test_spellings.py` has the expected failure.

@@ -69,6 +69,8 @@ class Term:
     """Whether the count is plainly one of labels, even if the loop has made the term by itself."""
     is_staged: bool = False
     """Whether its values were reduced before, so that the count may be one of channels, and not follow the rows."""
+    is_divided_again: bool = False
+    """Whether something other than its count divides it too."""
     classes: int = 0
     sums_labels: bool = False
     """Whether it is a sum of log-probabilities, or a call's sum over rows that have many labels."""
@@ -234,6 +236,7 @@ class Reader:
             divisions = [next((it for it in divisions if not isinstance(_divisor(it), float)), divisions[0])]
         first, *_ = divisors = [_divisor(it) for it in divisions]
         term = origin.divided_sum(call, divisors, torch.float32 if first is None else getattr(first, "dtype", None))
+        term.is_divided_again = len(divisions) < len(on_the_way)
         for at, division in enumerate(divisions):
             if divisors[at] is None:
                 self._fill_in(term, at, division, lambda inner, outer: outer.sum() / inner.sum())

@@ -108,6 +108,7 @@ class Weigher:
         self._is_inexact = False
         # Of the first steps with one term: its coefficient, and that times the rows over its count.
         self._lone_terms: list[tuple[float, float]] = []
+        self._divides_by_counts = False
 
     def refuse(self, reason: str) -> NoReturn:
         raise WeightError(f"this batch's weight is not known, as {reason}: {self._advice}")
@@ -122,6 +123,7 @@ class Weigher:
         if not counted or step.has_others_rows:
             self._check_that_counts_follow_rows(shares, step)
             return Decision(None, step.shortfall)
+        self._check_divisors(counted, step)
         if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
             self._check_lone_term(shares[0], step)
             return Decision(shares[0].weight, 1.0)
@@ -167,6 +169,18 @@ class Weigher:
         if step.batches > 1 and not len(stated) == len(shares) == step.batches:
             self.refuse("the accumulated batches do not each have one count and one backward pass")
         return Decision(sum(stated), step.shortfall, evens=step.batches > 1 and not _are_even(shares, step))
+
+    def _check_divisors(self, shares: Sequence[Share], step: Step) -> None:
+        """A divisor that is not whole may be a sum of the labels' weights. If the loop divides again, it may as well be
+        a constant. One whole count settles that, and no later step waits to read it."""
+        terms = [it for share in shares for it in share.leads if it.kind == Kind.DIVIDED_SUM and it.call is None]
+        if terms and not self._divides_by_counts:
+            self._divides_by_counts = any(float(it.count).is_integer() for it in terms)
+            is_mean = are_equal(
+                [abs(sum(it.coefficient for it in shares)) * step.shortfall, float(step.loss_scale)], _ROUGH
+            )
+            if not self._divides_by_counts and not is_mean and any(it.is_divided_again for it in terms):
+                self.refuse("its loss is divided more than once, and not first by a whole number")
 
     def _check_lone_term(self, share: Share, step: Step) -> None:
         if len(self._lone_terms) < _WATCHED_STEPS and (count := float(share.weight)):

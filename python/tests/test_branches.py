@@ -7,7 +7,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from runs import COMMAND, PATIENCE_S, command, wait_until
+from runs import COMMAND, PATIENCE_S, KnownIssue, command, wait_until
 from swarmstep import member
 
 
@@ -189,7 +189,7 @@ def test_a_peer_that_slept_through_a_rollback_calls_nothing_saved_that_was_undon
     assert (saved <= target, [epoch for epoch in listed if target < epoch <= undone]) == (True, [])
 
 
-def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(office):
+def roll_back_with_two_peers(office):
     office.init(1, checkpoint_every=2)
     first = office.first()
     others = [office.join(name, first.address) for name in ("ann", "ben")]
@@ -203,7 +203,19 @@ def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(offic
     command("rollback", "--to", target, "--dir", office.dir, "--peer", first.address, "--yes", "--force")
     wait_until(lambda: first.status()["epochs_discarded"])
     first.skip()
+    return first, target
+
+
+def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(office):
+    first, target = roll_back_with_two_peers(office)
     assert first.saved == target
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 108: the log knows only the newest saved checkpoint")
+def test_the_status_calls_the_checkpoint_that_a_rollback_goes_back_to_saved(office):
+    first, target = roll_back_with_two_peers(office)
+    if first.status()["saved"] is None:
+        raise KnownIssue(f"checkpoint {target} is not called saved")
 
 
 def test_weights_that_a_recovery_gave_up_are_not_called_saved_by_the_checkpoints_of_the_new_history(office):

@@ -57,15 +57,18 @@ def test_it_trains_as_in_one_process(office, name):
 REFUSED = {
     "a mean for each row": lambda model, labels: torch.stack([of_labels(model, it[None]) for it in labels]).mean(),
     "a mean times its count": lambda model, labels: of_labels(model, labels) * (labels >= 0).sum() / len(labels),
+    "a constant divides first": lambda model, labels: (
+        of_labels(model, labels, "sum") / torch.tensor(2.0).log() / len(labels)
+    ),
 }
 
 
-def of_labels(model, labels):
-    return cross_entropy(model.table(labels.clamp(min=0)).transpose(1, 2), labels)
+def of_labels(model, labels, reduction="mean"):
+    return cross_entropy(model.table(labels.clamp(min=0)).transpose(1, 2), labels, reduction=reduction)
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_a_mean_over_rows_that_is_made_of_means_over_labels_is_refused(office, name):
+def test_a_mean_over_rows_that_looks_like_one_over_labels_is_refused(office, name):
     def step(padded):
         labels = INPUTS[:4].clone()
         labels[0, :padded] = -100
@@ -138,7 +141,7 @@ def test_a_trainers_own_loss_may_divide_by_the_accumulation(office, connected):
 @pytest.mark.parametrize(
     "loss",
     [
-        lambda model, rows: entropy(model, rows, "sum") / torch.tensor(2.0).log() / len(rows),
+        lambda model, rows: entropy(model, rows, "sum") / 0.693 / int((LABELS[rows] >= 0).sum()),
         lambda model, rows: entropy(model, rows, "none").mean() / (LABELS[rows] >= 0).float().mean(),
     ],
     ids=["a constant divides first", "a mean over a mean"],

@@ -59,12 +59,18 @@ fn a_sole_decider_seals_no_state_that_it_has_miscalculated() {
 #[test]
 #[should_panic(expected = "known issue WRONG 163")]
 fn a_sole_decider_seals_no_state_that_it_has_miscalculated_alike_twice() {
-    for other in 0..300 {
-        let mut case = Case::draw(1_000_000_106);
-        case.add_wrong_steps();
-        case.scenario.seed += other;
-        let halt = format!("{:?}", case.play().0.halt);
-        assert!(!halt.contains("is damaged, and was used"), "known issue WRONG 163: {halt}");
+    // Of two peers one decides. The other must be the keeper, or no step is made at all.
+    for (seed, faulty) in (1..=20).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let text = format!(
+            "seed = {seed}
+            duration_s = 60
+            run = {{ target_samples = 30, padding_mb = 0, padding_optimizer = 'muon', codec = 'f32', checkpoint_every = 10 }}
+            class = [{{ name = 'open', count = 2, samples_per_s = 3.0, latency_ms = 10 }}]"
+        );
+        let mischief = vec![Mischief { trick: Trick::WrongStep, machines: vec![faulty], during_s: 20.0..50.0 }];
+        let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { mischief, ..Options::default() });
+        let halt = format!("{:?}", played.halt);
+        assert!(!halt.to_lowercase().contains("damaged"), "known issue WRONG 163: seed {seed}: {halt}");
     }
 }
 

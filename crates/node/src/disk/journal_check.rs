@@ -84,6 +84,19 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "known issue LOST 105")]
+    fn an_update_that_rots_fails_the_very_next_check_however_long_the_journal_is() {
+        let (folder, mut check) = (tempfile::tempdir().unwrap(), JournalCheck::default());
+        for name in ["1", "2"] {
+            fs::write(folder.path().join(name), vec![0; 2_000_000]).unwrap();
+            check.add(Hash::of(name.as_bytes()), folder.path().join(name));
+        }
+        fs::write(folder.path().join("2"), vec![1; 2_000_000]).unwrap();
+        let checked = check.check(Time::default() + Duration::from_secs(1));
+        assert!(checked.is_err(), "known issue LOST 105: the reading has not got there yet");
+    }
+
+    #[test]
     fn an_update_that_is_deleted_or_rots_fails_one_check_unless_the_peer_has_deleted_it() {
         let folder = tempfile::tempdir().unwrap();
         let (mut check, mut now) = (JournalCheck::default(), Time::default());

@@ -147,3 +147,20 @@ fn a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end() {
     assert!(swarm.peer(0).anchors().saved() > swarm.peer(LONER).anchors().saved());
     assert!(swarm.peer(LONER).snapshot().finish.is_none(), "known issue WRONG 295");
 }
+
+#[test]
+#[should_panic(expected = "known issue WRONG 103")]
+fn a_checkpoint_that_two_peers_made_is_saved_if_the_run_is_ended_just_after_it() {
+    let mut swarm = Swarm::new(0);
+    swarm.tamper = Box::new(|it| (it.from < 2 && it.to < 2).then_some(it));
+    (0..2).for_each(|index| swarm.set_trainer(index, Paced(Duration::from_secs(2))));
+    assert!(swarm.run(10 * RECOVERY, |swarm| swarm.peer(0).snapshot().tip.closed == 2, |_, _| {}));
+    deliver(&mut swarm, 0, &signed(ORGANISER, Epoch(3), &[Change::Halt(Some(Halt::Ended))]));
+    wait(&mut swarm, RECOVERY);
+    let last = swarm.peer(0).snapshot().tip;
+    assert_eq!((last.halt(), last.closed), (Some(Halt::Ended), 2));
+    swarm.tamper = Box::new(Some);
+    let is_saved = swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().saved().is_some(), |_, _| {});
+    assert!(swarm.peer(0).anchors().voters().list().len() > 2);
+    assert!(is_saved, "known issue WRONG 103: its own seal does not halt the run");
+}
