@@ -69,7 +69,7 @@ test-python: build venv
 # The scripts of the open bugs, as expected failures. They come last, so that they starve no other test.
 test-open-bugs: venv
 	$(DEVELOP)
-	.venv/bin/python -m pytest --quiet -rfsX --numprocesses $(PYTEST_JOBS) --dist worksteal python/tests/open_bugs.py
+	.venv/bin/python -m pytest --quiet -rfsX --numprocesses $$((2 * $(PYTEST_JOBS) - 2)) --dist loadgroup python/tests/open_bugs.py
 
 # Real clients under faults, held against the promises. See outside/README.md.
 outside:

@@ -15,7 +15,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | a limit |
 | [LOST 5](lost-05-lost-copies-still-count.md) | a copy that had rotted or been removed still counted | fixed |
 | [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
-| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | fixed |
+| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | **narrowed** |
 | [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
 | [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | a limit |
 | [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
@@ -27,7 +27,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 16](lost-16-restored-organiser-undoes-an-order.md) | from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it | fixed |
 | [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | fixed |
 | [LOST 18](lost-18-recovery-puts-the-floor-back.md) | `recover --force` beside a working quorum loses what was saved during its prompt | fixed |
-| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | a limit |
+| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
 | [LOST 20](lost-20-restarted-holder-deletes-its-journals-base.md) | a restarted holder deleted the state that its journal begins with | fixed |
 | [LOST 23](lost-23-failed-step-in-the-replay.md) | one failed read during the journal's replay gave up the backed epochs | fixed |
 | [LOST 24](lost-24-journal-replays-a-dead-branch.md) | a journal that forked was replayed along its dead branch | fixed |
@@ -44,6 +44,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 105](lost-105-backed-on-a-broken-journal.md) | epochs are backed on journals that are deleted or rotted | **narrowed** |
 | [LOST 106](lost-106-cache-deletes-users-shards.md) | the cache deleted the user's own shards | fixed |
 | [LOST 201](lost-201-offline-recovery-ends-the-chosen-history.md) | a recovery with the key offline ends the history that was chosen | fixed |
+| [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | **open** |
 
 ## Wrong answers
 
@@ -166,6 +167,11 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 265](wrong-265-optimizers-other-parameters.md) | what else the loop's optimizer trained was dropped | fixed |
 | [WRONG 266](wrong-266-set-epoch-never-called.md) | a data set's `set_epoch` was never called | fixed |
 | [WRONG 267](wrong-267-best-model-told-as-the-state.md) | the best checkpoint was told as the swarm's state | fixed |
+| [WRONG 269](wrong-269-own-all-reduce-in-one-peer.md) | `DistributedOptimizer` did not notice a loop's own `all_reduce` | fixed |
+| [WRONG 285](wrong-285-a-count-is-misread.md) | Some ways of dividing a loss get the wrong weight | **narrowed** |
+| [WRONG 286](wrong-286-gradients-made-in-other-ways.md) | A gradient that no plain `backward()` made gets the wrong weight | **open** |
+| [WRONG 290](wrong-290-another-models-tokens.md) | `init` signs shards that another model's tokenizer made | **open** |
+| [WRONG 295](wrong-295-end-is-told-after-a-resume.md) | a trainer is told of an end that has been taken back | **open** |
 | [WRONG 300](wrong-300-faulty-majority-in-one-group.md) | faulty trainers count if they are most of one group | **open** |
 | [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | **open** |
 | [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | **open** |
@@ -197,6 +203,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 106](hole-106-switches-are-forgotten.md) | the service dropped `SWARMSTEP_DHT=0` and `SWARMSTEP_UPNP=0` | fixed |
 | [HOLE 230](hole-230-revoked-peer-confirms-a-revocation.md) | a revoked peer confirms the next revocation | fixed |
 | [HOLE 237](hole-237-failed-read-loses-a-revocation.md) | one failed read loses a revocation | fixed |
+| [HOLE 291](hole-291-export-forgets-the-dht-switch.md) | `export` uses the public DHT although the folder remembers that it is off | **open** |
 
 ## Hangs and crashes
 
@@ -244,6 +251,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 102](hang-102-estimated-stepping-batches.md) | reading `estimated_stepping_batches` made the first step raise | fixed |
 | [HANG 103](hang-103-skip-while-accumulating.md) | `skip()` while accumulating ended the loop | fixed |
 | [HANG 104](hang-104-one-ranks-skip.md) | one rank's `skip()` deadlocked DDP | fixed |
+| [HANG 105](hang-105-one-ranks-interrupt-or-failure.md) | an interrupt or a failure on one rank hung the others | fixed |
 | [HANG 106](hang-106-sigterm-with-a-second-thread.md) | SIGTERM never ended a program with a second thread | fixed |
 | [HANG 107](hang-107-large-buffer-dropped-every-batch.md) | one large value in a buffer dropped every batch | fixed |
 | [HANG 108](hang-108-very-large-batches-stall.md) | legal, very large batches stall the run | **open** |
@@ -279,6 +287,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 234](hang-234-follow-from-a-stopped-folder.md) | `export --follow` from a stopped peer's folder copies nothing | fixed |
 | [HANG 236](hang-236-follow-loses-the-swarm.md) | `export --follow` loses the swarm when the first peer leaves | fixed |
 | [HANG 257](hang-257-published-file-refused-its-model.md) | a run from a published file refused the file's own model | **narrowed** |
+| [HANG 268](hang-268-sigterm-under-lightning.md) | SIGTERM hung a Lightning job of two ranks | fixed |
+| [HANG 281](hang-281-reserved-states-fill-disks.md) | a rollback that is interrupted can fill the holders' disks | **open** |
 | [HANG 303](hang-303-trainer-idles-after-a-cut.md) | with no quorum online, a short cut leaves a trainer idle for the rest of the epoch | **open** |
 
 ## Other broken promises

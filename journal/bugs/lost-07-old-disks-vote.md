@@ -1,6 +1,7 @@
 # LOST 7: old disks vote before they have caught up
 
-**Fixed.** A copied or restored folder has no vote, and one snapshot of a whole disk saves no second history, with any number of voters. More snapshots than a quorum bears still can.
+**Narrowed.** A copied or restored folder has no vote, and one snapshot of a whole disk saves no second history, unless it has an unused claim. More snapshots than a quorum bears still can.
+Two scripts in `outside/bugs/open` show the first two cases of what is left.
 
 ## How it showed
 

@@ -11,6 +11,12 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
+    "wrong-109": "--history 0B it keeps",
+    "lost-07": "BUG",
+    "hole-100": "Ada's machines by themselves",
+    "hole-291": "names asked of the mock",
+    "hang-200": "`recover --yes` exits 2",
+    "hang-257": "refused by a run that began from their own file",
     "lost-19": "the saved history now lacks epochs",
     "wrong-128": "the faulty and the sound trainer counted",
     "wrong-300": "2 of 5 trainers are faulty",
@@ -39,17 +45,21 @@ EVIDENCE = {
     "late-306": "MB",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
-ALWAYS_SHOWN = {"wrong-138", "late-100"}
+ALWAYS_SHOWN = {"wrong-138", "hang-257", "late-100"}
+# These take many minutes, so they start first.
+SLOW = {"wrong-109", "hang-132"}
 
 
 def expected_to_fail(script):
     bug = bug_of(script)
     return pytest.param(
-        script, id=bug, marks=pytest.mark.xfail(raises=KnownIssue, strict=bug in ALWAYS_SHOWN, reason=bug)
+        script, id=script.stem, marks=pytest.mark.xfail(raises=KnownIssue, strict=bug in ALWAYS_SHOWN, reason=bug)
     )
 
 
-@pytest.mark.parametrize("script", [expected_to_fail(it) for it in open_scripts()])
+@pytest.mark.parametrize(
+    "script", [expected_to_fail(it) for it in sorted(open_scripts(), key=lambda it: bug_of(it) not in SLOW)]
+)
 def test_the_bug_does_not_show(script, tmp_path):
     code = play([*ISOLATED, str(script)], tmp_path / "log")
     said = (tmp_path / "log").read_text(errors="replace").strip()

@@ -76,7 +76,8 @@ def test_a_mean_over_rows_that_looks_like_one_over_labels_is_refused(office, nam
         optimizer.step(samples=4)
 
     model, _, optimizer = begin(office, OwnCausal)
-    step(1)
+    if name != "a constant divides first":
+        step(1)
     with pytest.raises(swarmstep.WeightError, match=r"step\(weight=N\)"):
         step(2)
 

@@ -17,7 +17,7 @@ with Run(5, every=1, target=8) as run:
     run.kill(4, how=signal.SIGTERM)
     left = list(run.states(4))
     until(lambda: run.number(0, "saved") > left[-1] + 5, 90, "the others to save on")
-    for restart in range(10 if "--control" in sys.argv else 55):
+    for _ in range(10 if "--control" in sys.argv else 55):
         saved = run.number(0, "epoch")
         run.kill(0, 1, 2, 3), start_the_others()
         until(lambda: run.number(0, "saved") > saved + 1, 100, "a checkpoint after a restart")
