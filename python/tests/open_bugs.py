@@ -12,6 +12,7 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
     "wrong-109": "--history 0B it keeps",
+    "wrong-307": "BUG",
     "lost-07": "BUG",
     "hole-100": "Ada's machines by themselves",
     "hole-291": "names asked of the mock",
