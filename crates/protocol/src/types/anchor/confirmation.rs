@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AnchorId, AnchorLog, Lock, Tier, Voters};
-use crate::types::ids::{Epoch, PeerKey, RoundId};
+use super::{AnchorId, AnchorLog, Lock, Tier, Voter, Voters};
+use crate::types::ids::{Epoch, FileId, PeerKey, RoundId};
 use crate::types::keys::Signature;
+use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 
 /// What one voter knows of the log.
@@ -32,42 +33,54 @@ impl Knowledge {
     }
 }
 
-/// Whether these voters would know of any anchor after the log's newest, though one of them be on an old disk.
-pub(crate) fn would_know(log: &AnchorLog, known: &BTreeMap<PeerKey, &Knowledge>) -> bool {
+/// Whether these voters would know of any anchor after the log's newest, though one of them be on an old disk. The
+/// `forgetful` are there too, and have lost their vote files.
+pub(crate) fn would_know(log: &AnchorLog, known: &BTreeMap<PeerKey, &Knowledge>, forgetful: &[PeerKey]) -> bool {
     let up_to_date = known.iter().filter(|(_, it)| it.newest == log.id());
     let signers = up_to_date.map(|(peer, it)| (*peer, it.is_current));
     let mut successors = known.values().flat_map(|it| &it.next);
-    are_enough(log.voters(), signers.clone(), |counts| log.is_blocking(counts))
-        && successors.all(|next| are_enough(next, signers.clone(), |counts| log.is_blocking_among(next, counts)))
+    are_enough(signers.clone(), forgetful, |counts| log.is_blocking(counts))
+        && successors.all(|next| are_enough(signers.clone(), forgetful, |counts| log.is_blocking_among(next, counts)))
 }
 
-/// Whether these voters could confirm a round, if all of them have just started.
-pub(crate) fn could_confirm(log: &AnchorLog, voters: impl Iterator<Item = PeerKey>) -> bool {
-    are_enough(log.voters(), voters.map(|peer| (peer, false)), |counts| log.is_blocking(counts))
+/// Whether these voters could confirm the round of `plan`, if all of them have just started.
+pub(crate) fn could_confirm(log: &AnchorLog, plan: &Plan, voters: impl Iterator<Item = PeerKey>) -> bool {
+    are_enough(voters.map(|peer| (peer, false)), &forgetful_in(log, plan), |counts| log.is_blocking(counts))
 }
 
-/// Whether `voters` block without any one of them. Each comes with whether it [is current](Knowledge::is_current), and
-/// a majority of the `list` need not spare those that are. Nor need the steward of two, without which the other can do nothing.
+/// The voters that a roster shows to have just started without their vote files.
+pub(crate) fn forgetful_in(log: &AnchorLog, plan: &Plan) -> Vec<PeerKey> {
+    let file_of = |voter: &Voter| plan.info_of(&voter.peer)?.started?.file;
+    let has_lost_file =
+        |voter: &&Voter| file_of(voter).is_some_and(|file| file != voter.file && file != FileId::UNREAD);
+    log.voters().list().iter().filter(has_lost_file).map(|voter| voter.peer).collect()
+}
+
+/// Whether `voters` have a member of every set that could make an anchor, and the absent are too few to have been given a
+/// warrant. Each comes with whether it [is current](Knowledge::is_current), and they must block without any one that is not.
 fn are_enough(
-    list: &Voters,
     voters: impl Iterator<Item = (PeerKey, bool)>,
+    forgetful: &[PeerKey],
     block: impl Fn(&dyn Fn(&PeerKey) -> bool) -> bool,
 ) -> bool {
     let voters = BTreeMap::from_iter(voters);
-    let is_majority = 2 * voters.keys().filter(|peer| list.get(peer).is_some()).count() > list.list().len();
-    let is_steward_of_two = list.list().len() == 2 && !block(&|peer| !voters.contains_key(peer));
-    let mut spared = voters.iter().filter(|(_, is_current)| !((is_majority || is_steward_of_two) && **is_current));
+    let mut spared = voters.iter().filter(|(_, is_current)| !**is_current);
     block(&|peer| voters.contains_key(peer))
+        && !block(&|peer| !voters.contains_key(peer) && !forgetful.contains(peer))
         && spared.all(|(one, _)| block(&|peer| peer != one && voters.contains_key(peer)))
 }
 
 impl AnchorLog {
-    /// Whether the voters who are not among a warrant's `signers` could confirm a round, if they never heard of it.
+    /// Whether the voters who are not among a warrant's `signers` could confirm a round in protocol 3000, if they never heard
+    /// of it. There it is enough that they are blocking, as a majority or with one to spare.
     pub fn could_others_confirm(&self, signers: &[PeerKey]) -> bool {
-        let others = self.voters().list().iter().map(|voter| voter.peer).filter(|peer| !signers.contains(peer));
-        are_enough(self.voters(), others.map(|peer| (peer, true)), |counts| {
-            self.is_blocking_among(self.voters(), counts)
-        })
+        let voters = self.voters();
+        let others =
+            Vec::from_iter(voters.list().iter().map(|voter| voter.peer).filter(|peer| !signers.contains(peer)));
+        let block_without =
+            |one: Option<PeerKey>| self.is_blocking_among(voters, |it| others.contains(it) && Some(*it) != one);
+        block_without(None)
+            && (2 * others.len() > voters.list().len() || others.iter().all(|&one| block_without(Some(one))))
     }
 }
 
