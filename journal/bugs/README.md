@@ -133,7 +133,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 143](wrong-143-late-cool-down.md) | a cool-down that is signed late ends the run at once | fixed |
 | [WRONG 144](wrong-144-confirmed-rate-is-not-used.md) | `amend` confirms a rate that the steps do not use | fixed |
 | [WRONG 145](wrong-145-overruled-voters-confirm-an-amendment.md) | voters whom a rollback has overruled confirm an amendment | fixed |
-| [WRONG 146](wrong-146-resume-drops-the-amendments.md) | a resumed run steps at the unamended rate | fixed |
+| [WRONG 146](wrong-146-resume-drops-the-amendments.md) | a resumed run steps at the unamended rate | **narrowed** |
 | [WRONG 147](wrong-147-follow-says-a-resumed-run-has-ended.md) | `export --follow` says that a resumed run has ended | fixed |
 | [WRONG 148](wrong-148-credit-forgets-all-before-a-gap.md) | one absence of the first peer erases all earlier credit | fixed |
 | [WRONG 149](wrong-149-credit-goes-to-the-last-user.md) | a second invitation in a folder takes the first's credit | fixed |
@@ -153,7 +153,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 163](wrong-163-sole-decider-errs-alike.md) | a sole decider that errs alike twice seals a wrong state | **open** |
 | [WRONG 220](wrong-220-discarded-batch-counts.md) | a batch that a connector's loop threw away still counted | fixed |
 | [WRONG 222](wrong-222-races-between-streams.md) | work on a card was not ordered between threads | fixed |
-| [WRONG 231](wrong-231-order-puts-amendments-out-of-force.md) | a forced recovery puts confirmed amendments out of force | fixed |
+| [WRONG 231](wrong-231-order-puts-amendments-out-of-force.md) | a forced recovery puts confirmed amendments out of force | **narrowed** |
 | [WRONG 232](wrong-232-rollback-delivers-an-abandoned-amendment.md) | a rollback delivers an abandoned amendment unsaid | fixed |
 | [WRONG 233](wrong-233-cool-down-planned-in-a-pause.md) | a cool-down that is planned in a pause ends the run at its full rate | fixed |
 | [WRONG 235](wrong-235-status-counts-down-to-a-withdrawn-end.md) | `status` counts down to an end that was taken back | fixed |
@@ -176,6 +176,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | **open** |
 | [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | **open** |
 | [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | **open** |
+| [WRONG 310](wrong-310-interrupted-amend.md) | an interrupted `amend` is called done | **open** |
 
 ## Security holes
 

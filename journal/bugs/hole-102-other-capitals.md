@@ -18,3 +18,8 @@ An older folder may have two such spellings as two people. The exact one is then
 ## Tests
 
 `a_name_is_revoked_as_the_sheet_has_it_and_stays_so_in_other_capitals` in crates/cli/tests/invitations.rs, and the test in crates/cli/src/names.rs.
+
+## Attacks
+
+An independent test had 31daad28 invite "alex" before a backup and "Alex" after it. The backup's `revoke Alex` then expelled alex. A folder that may lack some names now takes the name as it is spelt, and says which like ones stay.
+The test is `a_backup_revokes_the_name_as_it_is_spelt_and_says_that_a_namesake_stays`.

@@ -1,6 +1,6 @@
 # WRONG 146: a resumed run steps at the unamended rate
 
-**Fixed.** An export has the settings in force, and `init` refuses a recipe that would undo the amendments.
+**Narrowed.** An export has the settings in force, and `init` refuses a recipe that would undo the amendments.
 
 ## How it showed
 
@@ -22,3 +22,6 @@ unless the recipe says `change_settings = true`. Taking the export's values in s
 ## What is left
 
 A file that 31daad28 exported has no settings. Export it again.
+
+An independent test of this fix paused a run, lowered its rate, ended it and exported it. The export had the old rate, since `InForce::after` reads only the checkpoint's seal, and the amendment is in a later skip.
+Its script in `outside/bugs/open` is expected to fail.

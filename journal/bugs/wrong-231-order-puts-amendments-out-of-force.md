@@ -1,6 +1,6 @@
 # WRONG 231: a forced recovery puts confirmed amendments out of force
 
-**Fixed.** An order goes beyond the epoch at which the key's folder saw them confirmed.
+**Narrowed.** An order goes beyond the epoch at which the key's folder saw them confirmed.
 
 ## How it showed
 
@@ -22,3 +22,6 @@ That alone did nothing, since only peers' marks made a run skip. A proposer now 
 ## What is left
 
 An offline key's folder sees no seal, and the command says to check the list. A change that was set for a later epoch waits for that again, unless `amend` has been run since it began.
+
+An independent test of this fix showed it with a rate that was confirmed ahead by `--from`, and with one that 31daad28 had confirmed. `recover --force` still says that amendments stay in force.
+Its script in `outside/bugs/open` is expected to fail.

@@ -13,6 +13,9 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 EVIDENCE = {
     "wrong-109": "--history 0B it keeps",
     "wrong-307": "BUG",
+    "wrong-146": "init with lr = 1.0 exited with 0",
+    "wrong-231": "the steps after it have the rates",
+    "wrong-310": "run again at epoch",
     "lost-07": "BUG",
     "hole-100": "Ada's machines by themselves",
     "hole-291": "names asked of the mock",

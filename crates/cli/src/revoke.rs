@@ -141,11 +141,12 @@ impl Command {
         Ok(ExitCode::SUCCESS)
     }
 
-    /// The name as the folder spells it.
+    /// The name as the folder spells it. A backup keeps the given spelling, which may be of a volunteer whom it lacks.
     fn as_listed(&self, name: &Name) -> Result<Name, Failure> {
-        let volunteers = Office::open(&self.dir)?.volunteers()?;
+        let office = Office::open(&self.dir)?;
+        let volunteers = office.volunteers()?;
         let spellings = Spellings::of(&volunteers);
-        let name = spellings.resolve(name)?;
+        let name = if office.knows_all_volunteers()? { spellings.resolve(name)? } else { name.clone() };
         for other in spellings.alike(&name).iter().filter(|&other| *other != name && volunteers[other].is_some()) {
             eprintln!(
                 "\"{other}\" has an invitation of their own, WHICH STAYS. If that is the same person, revoke it too."

@@ -108,6 +108,16 @@ fn a_list_whose_invitations_were_never_written_is_invited_by_the_same_command() 
     assert!(again().is_empty());
 }
 
+/// The backup may lack a volunteer whose name differs only in capitals, whom an earlier release has invited since.
+#[test]
+fn a_backup_revokes_the_name_as_it_is_spelt_and_says_that_a_namesake_stays() {
+    let (home, _peer) = run();
+    let namesakes = printed(swarmstep(home.path(), &["invite", "alex"]));
+    let backup = back_up(home.path());
+    let said = String::from_utf8(swarmstep(backup.path(), &["revoke", "Alex"]).stderr).unwrap();
+    assert!(is_welcome(&namesakes) && said.contains("\"alex\" has an invitation of their own, WHICH STAYS"), "{said}");
+}
+
 #[test]
 fn a_backup_asks_the_swarm_about_every_row_of_a_list() {
     let (home, _peer) = run();
