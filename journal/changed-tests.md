@@ -572,3 +572,51 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `punched-storm` has 8 peers for 10, half the target, and fewer and thinner dialable links. Changed after it failed | It was not shown to be wrong | Its threshold is the same, and it still fails in the same way | **Its workload changed without cause.** Uplinks that are measured too high may be the product's fault |
 | `outside/checker.py` accepts the settings of any earlier amendment | Amendments change them | The same without amendments. `amendment_checks.py` pins them only for backed or final updates | Accepted, with that gap |
 | The browser's driver is given a free port | It chose one that was taken in IPv4 | Yes | Accepted |
+
+## Since 31daad28
+
+The last column is the author's own. **Nobody else has reviewed these yet.** Those marked "no" follow [the cost of LOST 7's fix](bugs/lost-07-old-disks-vote.md#one-snapshot).
+
+| test | why | is it as strict? |
+| --- | --- | --- |
+| nights `early_risers…`, the killed case | the steward needs a signer to spare, so cleo rises too | no: it is LOST 7's cost |
+| nights `five_friends_who_switch_off…` | 0.7 of the hours alone, and the old 0.9 with forced recoveries | no: the same cost |
+| nights `five_friends_lose_only_the_morning…`, renamed | nobody claims the steward, so it now asserts that nothing is saved | no: the same cost |
+| first_answers `if_that_minority_has_the_steward…`, renamed | four of seven for three | no: the same cost |
+| hostile `a_steward_that_has_had_no_quorum…` | three of five for two of four; also asserts that a warrant was used | yes |
+| hostile `warrants::storm` (two tests) | each reboot is claimed, since its warrant may leave a sole voter | the same assertions, with a person's step |
+| outside `steward_cut_off` | five or seven voters, with a signer to spare. It held once | no: the same cost |
+| lab checker | new excuse and limit `awaits_claim`; the steward is expected to sign only with one to spare | looser on liveness, by those two rules |
+| node `driver/tests.rs`, cli `volunteer/program.rs`, conftest.py | a match arm; `XDG_STATE_HOME` | yes |
+| `warrants.rs`: `recover_on_a_timer_signs_nothing...`, `two_halves...`, `a_key_that_is_offline_signs_a_warrant`, `an_offline_key_refuses...` give `--force` | 2 of 4 have no signer to spare | Same checks, and the refusal too. The unforced case is the new `recover_on_a_timer_signs_for_three_of_five_voters` |
+| `backups.rs`: `orders_of_two_folders...` forces its rollback | 2 of 4 are refused now | Yes, with one check more |
+| `orders.rs`: `an_order_whose_takers_have_gone...` uses two peers that cannot meet; outside/bugs/wrong_15_order_in_force.py kills at "Delivering" | Voters killed during the prompt now stop the signing | Same assertion |
+| client tests `with_nothing_saved_the_visitor_says_why`, `an_older_checkpoint_is_taken_only_if...` | They demanded WRONG 106's answer of peers that are no quorum | Yes; `TooFewPeers` is left to the command's tests |
+| `trouble.rs` | It demanded advice that `rollback` refuses | It demands the newest listed sound checkpoint, on a disk and anchored |
+| `nights.rs`: the rebooting steward's timer, and mornings with no signer to spare, are forced | LOST 7 | No: that is the cost |
+| outside `two_organiser_folders`, `nights_storm` give `--force` where `recover` asks for it for want of a spare | LOST 7 | No, likewise |
+| `hostile/visitors.rs`: the driver is shared, and passes chunks | For `rollbacks.rs` | Yes |
+| `models/keeping.rs`: its orders name an epoch, and it has two more rules | LOST 100 and 103 | Stricter |
+| invitations.rs `no_invitation_names_a_revoked_volunteers_peer_though_it_goes_on_answering` | `invite` would now deliver the revocation, so it is marked as delivered | Yes: the peer still answers |
+| invitations.rs `a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered` | Its `invite` reaches no peer, for the same reason | Yes, with one more assertion |
+| invitations.rs `forget_invitation` (HOLE 6's expected failure, and the backup's test) | The same. With an online `invite`, HOLE 6 no longer shows | Yes |
+| node training.rs `a_peer_that_returns_with_damaged_states_...` and `peers_with_room_for_one_state_...` | They restarted Ben's folder with Ada's invitation, which is refused now. They use the folder's own | Same assertions. Ben's invitation names the first peer and Ada's named none, so they no longer depend on remembered addresses |
+| lab sim/amendments.rs `Due::then` | It takes a cool-down's first step from the seal | Yes for all older changes |
+| node/tests/node/caps.rs `a_peer_leaves_at_its_monthly_cap_and_does_not_start_again_under_it`; cli/tests/volunteer/join.rs `the_monthly_cap_and_its_count_outlive_a_kill` | They demanded that the last byte of the cap be moved, which is HANG 126 | As strict that no byte passes the cap, that the count is true and that a restart is refused. The count may now be 95 to 100% of the cap |
+| test_shards.py `test_text_gives_the_same_shards_however_it_was_saved` | Unmarked UTF-16 now needs `--encoding` | The same shards are demanded; a new test demands the refusal without it |
+| test_shards.py `test_a_missing_or_damaged_shard_costs_only_its_rows_and_is_tried_again` | "Leaving out" is now said by `is_outage()`, after another shard was fetched | Yes: every old assertion stays, and the extra requests are counted |
+| test_train.py `test_a_config_cannot_name_code` | An undeclared table is now dropped whole | Yes: the same names must be gone, and a plain number must stay |
+| test_cards.py, the three tests of uncounted edits (from e7b87ca7) | `.data` is counted now, so they take an alias that is not | Yes: the same assertions |
+| e7b87ca7's test of refused float labels (never released) | It raises `WeightError`. `TwoMeans` is exact now, and is in test_loops.py | Yes |
+| recipe.rs, `every_export_of_a_run_with_a_frozen_base_begins_a_run_with_that_base` (new in 0a0bf610) | With a hashed base, `--adapter` now leaves nothing out (WRONG 136) | Yes: that export must give the same charter, and the refusal is asserted on a run whose base is in it |
+| test_distributed.py: test_both_ranks_batches_count_... | three more cases, one of which expects the drop reason `interrupted` | yes: the old cases expect what they did |
+| test_examples.py: test_three_volunteers_who_use_a_framework_... (28cdc006) | it patches `Loader`, which moved to frameworks/loaders.py | yes: only the import changed |
+| `recover_on_a_timer_signs_for_three_of_five_voters` | its set-up moved into a helper | yes, unchanged |
+| `test_three_peers_learn_through_coded_steps…` kills one owner of however many there are. Changed after it failed | [It assumed a sole owner](unreleased-work.md#why-ci-failed) | Yes: the same comparison of bits and losses |
+| `a_fourth_invitation_waits_until_all_four_can_vote…` brings the fourth invitation once the slow voter has lost its seat. Changed after it failed | With the run's new id that voter was only one epoch behind, and so could vote | The same assertions, with a later arrival |
+| LATE 8's expected failure checks for late saves after its own assertion. Changed after it failed | Seed 1 now meets LATE 16, which is open | It takes the same to pass. While LATE 8 is open, a late save no longer fails it |
+| The fixtures' charters name version 3001 | New runs do | No assertion changed, but every seed has moved |
+| `versions.rs` and `recipe.rs` expect format 6, and the network's tests name the next version by a constant | The version has risen | Yes |
+| The NAT tests' rig lets a roster have an address that the test gave as `--public-address` | It is announced until it has been tested | Yes: no older test gives one |
+| `test_documents.py` looks for open bugs in the README, and counts the scripts in `outside/bugs/open`. `test_outside_lists.py` leaves those out | The list has moved | Yes |
+| `test_spellings.py`: one case of WRONG 285's expected failure is now a refusal, and another spelling takes its place | That case is refused now | Yes |

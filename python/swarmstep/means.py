@@ -69,8 +69,6 @@ class Term:
     """Whether the count is plainly one of labels, even if the loop has made the term by itself."""
     is_staged: bool = False
     """Whether its values were reduced before, so that the count may be one of channels, and not follow the rows."""
-    is_divided_again: bool = False
-    """Whether something other than its count divides it too."""
     classes: int = 0
     sums_labels: bool = False
     """Whether it is a sum of log-probabilities, or a call's sum over rows that have many labels."""
@@ -81,6 +79,8 @@ class Term:
     """How many labels those scores have room for."""
     if_sum: "Term | None" = None
     """What a hidden term is if it turns out to be a sum, which the code around it has divided."""
+    is_divided_again: bool = False
+    """Whether something other than its count divides it too."""
 
     @property
     def count(self) -> Count:
