@@ -176,6 +176,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | **open** |
 | [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | **open** |
 | [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | **open** |
+| [WRONG 308](wrong-308-averaging-while-samples-lack.md) | a peer says `averaging` for as long as its round lacks samples | **open** |
 | [WRONG 310](wrong-310-interrupted-amend.md) | an interrupted `amend` is called done | **open** |
 
 ## Security holes
