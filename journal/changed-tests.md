@@ -575,49 +575,35 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 
 ## Since 31daad28
 
-The last column is the author's own. **Nobody else has reviewed these yet.** Those marked "no" follow [the cost of LOST 7's fix](bugs/lost-07-old-disks-vote.md#one-snapshot).
+Somebody who wrote none of these changes read them, up to e9b70d5a, and gave the verdicts. The review ran no test and
+tightened none, so **the refused changes are still in the tree.** "The cost" is [that of LOST 7's fix](bugs/lost-07-old-disks-vote.md#one-snapshot).
 
-| test | why | is it as strict? |
-| --- | --- | --- |
-| nights `early_risers…`, the killed case | the steward needs a signer to spare, so cleo rises too | no: it is LOST 7's cost |
-| nights `five_friends_who_switch_off…` | 0.7 of the hours alone, and the old 0.9 with forced recoveries | no: the same cost |
-| nights `five_friends_lose_only_the_morning…`, renamed | nobody claims the steward, so it now asserts that nothing is saved | no: the same cost |
-| first_answers `if_that_minority_has_the_steward…`, renamed | four of seven for three | no: the same cost |
-| hostile `a_steward_that_has_had_no_quorum…` | three of five for two of four; also asserts that a warrant was used | yes |
-| hostile `warrants::storm` (two tests) | each reboot is claimed, since its warrant may leave a sole voter | the same assertions, with a person's step |
-| outside `steward_cut_off` | five or seven voters, with a signer to spare. It held once | no: the same cost |
-| lab checker | new excuse and limit `awaits_claim`; the steward is expected to sign only with one to spare | looser on liveness, by those two rules |
-| node `driver/tests.rs`, cli `volunteer/program.rs`, conftest.py | a match arm; `XDG_STATE_HOME` | yes |
-| `warrants.rs`: `recover_on_a_timer_signs_nothing...`, `two_halves...`, `a_key_that_is_offline_signs_a_warrant`, `an_offline_key_refuses...` give `--force` | 2 of 4 have no signer to spare | Same checks, and the refusal too. The unforced case is the new `recover_on_a_timer_signs_for_three_of_five_voters` |
-| `backups.rs`: `orders_of_two_folders...` forces its rollback | 2 of 4 are refused now | Yes, with one check more |
-| `orders.rs`: `an_order_whose_takers_have_gone...` uses two peers that cannot meet; outside/bugs/wrong_15_order_in_force.py kills at "Delivering" | Voters killed during the prompt now stop the signing | Same assertion |
-| client tests `with_nothing_saved_the_visitor_says_why`, `an_older_checkpoint_is_taken_only_if...` | They demanded WRONG 106's answer of peers that are no quorum | Yes; `TooFewPeers` is left to the command's tests |
-| `trouble.rs` | It demanded advice that `rollback` refuses | It demands the newest listed sound checkpoint, on a disk and anchored |
-| `nights.rs`: the rebooting steward's timer, and mornings with no signer to spare, are forced | LOST 7 | No: that is the cost |
-| outside `two_organiser_folders`, `nights_storm` give `--force` where `recover` asks for it for want of a spare | LOST 7 | No, likewise |
-| `hostile/visitors.rs`: the driver is shared, and passes chunks | For `rollbacks.rs` | Yes |
-| `models/keeping.rs`: its orders name an epoch, and it has two more rules | LOST 100 and 103 | Stricter |
-| invitations.rs `no_invitation_names_a_revoked_volunteers_peer_though_it_goes_on_answering` | `invite` would now deliver the revocation, so it is marked as delivered | Yes: the peer still answers |
-| invitations.rs `a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered` | Its `invite` reaches no peer, for the same reason | Yes, with one more assertion |
-| invitations.rs `forget_invitation` (HOLE 6's expected failure, and the backup's test) | The same. With an online `invite`, HOLE 6 no longer shows | Yes |
-| node training.rs `a_peer_that_returns_with_damaged_states_...` and `peers_with_room_for_one_state_...` | They restarted Ben's folder with Ada's invitation, which is refused now. They use the folder's own | Same assertions. Ben's invitation names the first peer and Ada's named none, so they no longer depend on remembered addresses |
-| lab sim/amendments.rs `Due::then` | It takes a cool-down's first step from the seal | Yes for all older changes |
-| node/tests/node/caps.rs `a_peer_leaves_at_its_monthly_cap_and_does_not_start_again_under_it`; cli/tests/volunteer/join.rs `the_monthly_cap_and_its_count_outlive_a_kill` | They demanded that the last byte of the cap be moved, which is HANG 126 | As strict that no byte passes the cap, that the count is true and that a restart is refused. The count may now be 95 to 100% of the cap |
-| test_shards.py `test_text_gives_the_same_shards_however_it_was_saved` | Unmarked UTF-16 now needs `--encoding` | The same shards are demanded; a new test demands the refusal without it |
-| test_shards.py `test_a_missing_or_damaged_shard_costs_only_its_rows_and_is_tried_again` | "Leaving out" is now said by `is_outage()`, after another shard was fetched | Yes: every old assertion stays, and the extra requests are counted |
-| test_train.py `test_a_config_cannot_name_code` | An undeclared table is now dropped whole | Yes: the same names must be gone, and a plain number must stay |
-| test_cards.py, the three tests of uncounted edits (from e7b87ca7) | `.data` is counted now, so they take an alias that is not | Yes: the same assertions |
-| e7b87ca7's test of refused float labels (never released) | It raises `WeightError`. `TwoMeans` is exact now, and is in test_loops.py | Yes |
-| recipe.rs, `every_export_of_a_run_with_a_frozen_base_begins_a_run_with_that_base` (new in 0a0bf610) | With a hashed base, `--adapter` now leaves nothing out (WRONG 136) | Yes: that export must give the same charter, and the refusal is asserted on a run whose base is in it |
-| test_distributed.py: test_both_ranks_batches_count_... | three more cases, one of which expects the drop reason `interrupted` | yes: the old cases expect what they did |
-| test_examples.py: test_three_volunteers_who_use_a_framework_... (28cdc006) | it patches `Loader`, which moved to frameworks/loaders.py | yes: only the import changed |
-| `recover_on_a_timer_signs_for_three_of_five_voters` | its set-up moved into a helper | yes, unchanged |
-| `test_three_peers_learn_through_coded_steps…` kills one owner of however many there are. Changed after it failed | [It assumed a sole owner](unreleased-work.md#why-ci-failed) | Yes: the same comparison of bits and losses |
-| `a_fourth_invitation_waits_until_all_four_can_vote…` brings the fourth invitation once the slow voter has lost its seat. Changed after it failed | With the run's new id that voter was only one epoch behind, and so could vote | The same assertions, with a later arrival |
-| LATE 8's expected failure checks for late saves after its own assertion. Changed after it failed | Seed 1 now meets LATE 16, which is open | It takes the same to pass. While LATE 8 is open, a late save no longer fails it |
-| The fixtures' charters name version 3001 | New runs do | No assertion changed, but every seed has moved |
-| `versions.rs` and `recipe.rs` expect format 6, and the network's tests name the next version by a constant | The version has risen | Yes |
-| The NAT tests' rig lets a roster have an address that the test gave as `--public-address` | It is announced until it has been tested | Yes: no older test gives one |
-| `test_documents.py` looks for open bugs in the README, and counts the scripts in `outside/bugs/open`. `test_outside_lists.py` leaves those out | The list has moved | Yes |
-| `test_spellings.py`: one case of WRONG 285's expected failure is now a refusal, and another spelling takes its place | That case is refused now | Yes |
-| `test_volunteers_limits.py`: a paused trainer may be shown as `averaging` too, and is looked at twice | It failed in CI, for [WRONG 308](bugs/wrong-308-averaging-while-samples-lack.md), which is open | Less: it still fails if the trainer is shown as `training` |
+| change | why was the old test wrong? | is the new one as strict? | verdict |
+| --- | --- | --- | --- |
+| `nights.rs`: one more early riser after kills. Friends who switch off need 0.7 of their hours, not 0.9. The timer and some mornings are forced | It was not | No. Beside a steward that reboots, it demanded a save and now demands that there is none | **Looser,** by the cost. The lost saving belongs in an expected failure |
+| The steward has four of seven in `first_answers.rs`, three of five in `a_steward_that_has_had_no_quorum…`, and one to spare in `steward_cut_off` | It was not | The same assertions and one more, with more voters present. `steward_cut_off` no longer plays four or six voters | **Looser,** by the cost |
+| `warrants::storm` claims every reboot | A warrant may leave a sole voter | No: it also claims where that is not so | **Looser,** by more than the cost |
+| The lab's checker has the excuse and limit `AwaitsClaim`, and expects the steward to sign only with one to spare | It was not | On safety. The excuse holds for any such voter, online or not, and has no time limit | **Looser** on saving and progress, by the cost |
+| `--force` in four tests of `warrants.rs`, in `backups.rs`, `two_organiser_folders` and `nights_storm` | Half of the voters are now refused without it | The same checks. The refusal is asserted, and three of five still need no force | **Looser** on recovery from a timer, by the cost |
+| `an_order_whose_takers_have_gone…` uses two peers that cannot meet. `wrong_15_order_in_force.py` kills once delivery begins | Voters who die during the prompt now stop the signing | The test is. The script's kill now races the delivery, so it can pass without meeting its fault | The test is accepted. The script is **looser** |
+| `with_nothing_saved_the_visitor_says_why` and `an_older_checkpoint_is_taken_only_if…` | They demanded WRONG 106's answer of peers that are no quorum | The errors are still exact, but no test names `VisitError::TooFewPeers` any more | Accepted, with that gap |
+| `trouble.rs` demands the newest listed sound checkpoint, held and anchored | It demanded advice that `rollback` refuses | Stricter on the status. The page may now name any epoch from 1 up to the spike | **Looser** on the page, which should name what the status names |
+| `training.rs`: two tests restart a folder with its own invitation | Another's is now refused | No. That invitation names the first peer, so remembered addresses are not needed, though a comment still says so | **Looser, and refused.** Give it its own invitation with no address |
+| `Due::then` takes a cool-down's first step from the seal | Cool-downs now depend on it | For all older changes. It cannot see a seal with a wrong first step | Accepted, with that gap |
+| Both tests of the monthly cap accept 95 to 100% of it | They demanded the last byte, which is HANG 126 | No byte may pass the cap, and a restart is still refused | **Looser** only by that fix's cost |
+| `a_fourth_invitation_waits_until…` brings the fourth once the slow voter has lost its seat. Changed after it failed | Its author found that voter only one epoch behind, and able to vote | The same assertions, but an arrival while that voter is still seated is no longer played | **Looser, and refused as a replacement:** a fault's timing changed. Keep the old arrival too, and demand that saving goes on |
+| LATE 8's expected failure checks late saves last. Changed after it failed | Seed 1 now meets LATE 16, which has its own expected failure | The same seeds, and it takes the same to pass. While LATE 8 shows, late saves here go unseen | **Looser** for that time. Accepted |
+| The fixtures' and the lab's charters name version 3001 | New runs do | No assertion changed. But seeds that were chosen for a fault may no longer meet it, and these swarms no longer play a charter of 3000 | **Looser** in what is covered. The chosen seeds need checking against the planted faults |
+| The Muon test kills one owner of however many there are. Changed after it failed | [It assumed a sole owner](unreleased-work.md#why-ci-failed) | The same bits and losses. Nothing here now demands a sole owner | Accepted, with that gap |
+| `test_spellings.py`: a case of WRONG 285 becomes a refusal, and another takes its place | It is refused now | It demanded the right weight, and now a refusal | Accepted: that loss is refused, not counted |
+| `models/keeping.rs` and `models/reading.rs` have more rules, and orders name an epoch | They lacked LOST 100 and 103, and reads | Yes: the old properties and planted faults stay | Accepted |
+| `invitations.rs`: three set-ups keep `invite` from delivering a revocation | It now would | Yes, with one more assertion | Accepted |
+| `test_shards.py` names unmarked UTF-16, and asks `is_outage()`. `test_a_config_cannot_name_code` keeps a number, not a table | An encoding is no longer guessed, an outage is told apart, and undeclared tables are dropped | Yes, for the new behaviour | Accepted |
+| `test_cards.py` edits through an alias that is not counted | `.data` is counted now | Yes | Accepted |
+| `versions.rs` and `recipe.rs` expect format 6, and the network's tests name the next version by a constant | The version has risen | Yes | Accepted |
+| The NAT rig lets rosters have an address that a test gave | It is announced until it has been tested | Yes: no older test gives one. The allowance never ends | Accepted |
+| `test_documents.py` looks for open bugs in the README, and counts the scripts in `outside/bugs/open`. `test_outside_lists.py` leaves those out | The list has moved | For the older bugs. Most of those scripts may pass or be skipped without failing CI | **Looser** in what counts as an expected failure |
+| More cases in `stored.rs`, `audit.rs`, `invite/list.rs` and `test_distributed.py`. Imports, match arms, shared helpers and `XDG_STATE_HOME` elsewhere | They were not | Yes | Accepted |
+
+Tests that were both added and changed after 31daad28 were not reviewed in full. Among them are the export of a frozen base in
+`recipe.rs`, the refusal of float labels, and WRONG 163's expected failure, whose workload was replaced.
