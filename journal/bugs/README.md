@@ -293,6 +293,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 268](hang-268-sigterm-under-lightning.md) | SIGTERM hung a Lightning job of two ranks | fixed |
 | [HANG 281](hang-281-reserved-states-fill-disks.md) | a rollback that is interrupted can fill the holders' disks | **open** |
 | [HANG 303](hang-303-trainer-idles-after-a-cut.md) | with no quorum online, a short cut leaves a trainer idle for the rest of the epoch | **open** |
+| [HANG 309](hang-309-votes-go-to-a-voter-that-falls-behind.md) | the votes go to four of whom one is about to fall behind | **open** |
 
 ## Other broken promises
 

@@ -8,13 +8,18 @@ use swarmstep_node::{Batch, Config, Ed25519Verifier, Node, Status, StopError, Tr
 use swarmstep_protocol::{Note, Seal};
 use tempfile::tempdir;
 
-use crate::toy::{PATIENCE, Sum, Volunteer, config, founder, newcomer, organiser};
+use crate::toy::{PATIENCE, Sum, Volunteer, config, founder, invitation, newcomer, organiser};
 
 fn swarm(home: &Path, size: usize) -> Vec<Volunteer> {
     let first = Volunteer::start(founder(&home.join("0")));
     let address = first.node.listen_address();
     let others = (1..size).map(|index| Volunteer::start(newcomer(&home.join(index.to_string()), address)));
     std::iter::once(first).chain(others).collect()
+}
+
+/// A newcomer that comes back with its own invitation, which now names no address.
+fn returning(folder: &Path) -> Config {
+    Config { invitation: Some(invitation("toy", "ben")), ..config(folder) }
 }
 
 fn contributors(seal: &Seal) -> usize {
@@ -92,7 +97,7 @@ fn a_peer_that_returns_with_damaged_states_catches_up_from_the_others() {
     }
     peers[0].until(|seal| contributors(seal) == 2);
     // It is given no address, so it must remember where the swarm was.
-    peers.push(Volunteer::start(Config { invitation: None, ..config(&folder) }));
+    peers.push(Volunteer::start(returning(&folder)));
     agree(&mut peers);
     peers.into_iter().for_each(Volunteer::leave);
 }
@@ -109,7 +114,7 @@ fn peers_with_room_for_one_state_step_it_in_place_and_one_that_was_away_catches_
     // For longer than anyone keeps the updates.
     let left_at = peers[0].until(|seal| contributors(seal) == 2).0.closed;
     peers[0].until(|seal| seal.closed >= left_at + 12);
-    peers.push(start(Config { invitation: None, ..config(&home.path().join("2")) }));
+    peers.push(start(returning(&home.path().join("2"))));
     agree(&mut peers);
     peers.into_iter().for_each(Volunteer::leave);
 }

@@ -83,6 +83,22 @@ fn a_fourth_invitation_waits_until_all_four_can_vote_and_the_absent_are_replaced
 }
 
 #[test]
+#[should_panic(expected = "known issue HANG 309")]
+fn saving_goes_on_if_the_fourth_invitation_comes_while_a_voter_that_gets_no_updates_has_its_seat() {
+    let mut swarm = of_three_invitations();
+    let is_bulk = |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update);
+    swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(it.to == SHARED && is_bulk(it))));
+    wait(&mut swarm, Duration::from_secs(50));
+    (4..6).for_each(|index| swarm.freeze(index, AWAY));
+    let went_on = saves(&mut swarm) && saves(&mut swarm);
+    let voted = voters(&swarm);
+    swarm.tamper = Box::new(Some);
+    wait(&mut swarm, AWAY);
+    assert!(saves(&mut swarm), "everybody is back");
+    assert!(went_on, "known issue HANG 309: eight of eleven were in step, and {voted} voted");
+}
+
+#[test]
 fn a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchors() {
     let mut swarm = of_three_invitations();
     let first = (0..SHARED).min_by_key(|&index| id(index).key).expect("there are some");
