@@ -615,3 +615,4 @@ These came after the review, and **nobody else has read them.**
 | `training.rs`: the two tests give the folder's own invitation, with no address | The review refused it | As strict as at 31daad28 |
 | `fourth_invitation.rs` plays the old arrival too, and demands that saving goes on | The review refused it | Stricter. It fails, so the changed timing had hidden [HANG 309](bugs/hang-309-votes-go-to-a-voter-that-falls-behind.md) |
 | `test_volunteers_limits.py`: a paused trainer may be shown as `averaging` too, and is looked at twice | It failed in CI, for [WRONG 308](bugs/wrong-308-averaging-while-samples-lack.md), which is open | Looser. A trainer that is shown as `training` is still refused |
+| `test_updates.py`: the positions that must move are those that the counted texts reach | It failed once in CI, where the last position had not moved. It assumed that a text of the full length is drawn | It is still exact, but would not see long texts being left out |

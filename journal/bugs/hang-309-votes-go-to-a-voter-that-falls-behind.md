@@ -10,7 +10,7 @@ that, and asked for the old arrival with the demand that saving goes on. It does
 Ten machines of three invitations vote. One stops getting updates, and a fourth invitation comes 20 s later. Two machines then go to sleep. Eight of
 eleven are in step, four vote, and nothing is saved for a minute. Saving goes on once everybody is back.
 
-The older test passed at 31daad28. Whether that was the luck of its timing, or this is a regression, has not been found out.
+**It is a regression.** With seeds 0 to 19, the test below passes every time at 31daad28, and fails every time at 70c15226.
 
 ## Cause
 
@@ -23,4 +23,4 @@ further behind, and the four have none to spare.
 
 ## What is left
 
-Play that test at 31daad28 with several seeds, and see who the four voters are.
+Find the commit, which is no later than 2974543a, and hand over only to four who keep up.

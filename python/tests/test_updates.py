@@ -149,12 +149,14 @@ def test_running_statistics_are_neither_clipped_nor_counted_in_the_norm(office, 
 
 @pytest.mark.parametrize(("codec", "width"), [("rot2-4", 3), ("rot2-4", 50), ("rot4-4", 300)])
 def test_rows_that_no_text_uses_do_not_move_under_adamw(office, codec, width):
-    before, after, _ = train_bigram(office, width, "[optimizer]\nlr = 0.01\nweight_decay = 0\n", codec=codec)
+    before, after, epochs = train_bigram(office, width, "[optimizer]\nlr = 0.01\nweight_decay = 0\n", codec=codec)
     tokens, positions = (
         (after.state_dict()[it] != before.state_dict()[it]) for it in ["tokens.weight", "positions.weight"]
     )
     assert tokens.any(1).tolist() == [row % 3 == 0 and 0 < row <= 60 for row in range(64)]
-    assert positions.any(1).tolist() == [row < 12 for row in range(20)]
+    # Each run draws its own texts, which may lack one of the full length.
+    reached = int(torch.cat(epochs)[:, 1:].count_nonzero(1).max())
+    assert positions.any(1).tolist() == [row < reached for row in range(20)]
 
 
 def test_a_peer_that_starts_again_replays_clipped_updates_with_zeros_to_the_same_bits(office):
