@@ -1,6 +1,6 @@
 # HANG 132: a hung disk makes a peer's memory grow
 
-**Open.** No fix has been tried.
+**Fixed.** Waiting writes are merged as they are submitted.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ A helper whose disk hung grew by 4.6 MB a minute.
 
 Waiting writes are merged only by the thread that hangs (`crates/node/src/driver/worker.rs`).
 
+## Fix
+
+The queue has a lock that is never held during the work. Only the newest history and list of addresses wait.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_132_hung_disk_fills_the_memory.py) is expected to fail.
+`tasks_are_merged_and_freed_while_the_thread_hangs`, in that file.
 
 ## What is left
 
-Merge them as they are submitted.
+Each epoch's seal still waits, since `audit` and `credit` could not get it again.

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -58,8 +57,11 @@ pub(super) fn timed<T>(what: impl Display, work: impl FnOnce() -> T) -> T {
 
 pub(super) struct Worker<T> {
     name: &'static str,
-    tasks: mpsc::Sender<T>,
-    backlog: Arc<AtomicUsize>,
+    /// It is never locked during the work, so tasks are merged even while the thread hangs.
+    waiting: Arc<Mutex<VecDeque<T>>>,
+    merge: fn(&mut VecDeque<T>, T) -> Option<T>,
+    /// Wakes the thread once for each task that waits.
+    wake: mpsc::Sender<()>,
     reports: Reports,
     thread: JoinHandle<()>,
 }
@@ -80,43 +82,62 @@ impl<T: Send + 'static> Worker<T> {
         merge: fn(&mut VecDeque<T>, T) -> Option<T>,
         mut work: impl FnMut(T, &Reports) + Send + 'static,
     ) -> io::Result<Self> {
-        let (tasks, queue) = mpsc::channel();
-        let backlog = Arc::<AtomicUsize>::default();
-        let (left, outlet) = (backlog.clone(), reports.clone());
+        let (wake, wakes) = mpsc::channel();
+        let waiting = Arc::<Mutex<VecDeque<T>>>::default();
+        let (queue, outlet) = (waiting.clone(), reports.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            let drain = AssertUnwindSafe(|| {
-                let mut waiting = VecDeque::new();
-                while let Some(task) = waiting.pop_front().or_else(|| queue.recv().ok()) {
-                    waiting.push_front(task);
-                    for task in queue.try_iter().take(MAX_BACKLOG) {
-                        match merge(&mut waiting, task) {
-                            Some(task) => waiting.push_back(task),
-                            None => _ = left.fetch_sub(1, Relaxed),
-                        }
-                    }
-                    waiting.pop_front().into_iter().for_each(|task| work(task, &outlet));
-                    left.fetch_sub(1, Relaxed);
-                }
-            });
+            let next = |()| queue.lock().unwrap_or_else(PoisonError::into_inner).pop_front();
+            let drain = AssertUnwindSafe(|| wakes.iter().filter_map(next).for_each(|task| work(task, &outlet)));
             if catch_unwind(drain).is_err() {
                 outlet.send(Err(StopError::Panicked(name)));
             }
         })?;
-        Ok(Self { name, tasks, backlog, reports: reports.clone(), thread })
+        Ok(Self { name, waiting, merge, wake, reports: reports.clone(), thread })
     }
 
     /// Never blocks. If the task cannot be done, the node is told to stop.
     pub(super) fn submit(&self, task: T) {
-        if self.backlog.fetch_add(1, Relaxed) >= MAX_BACKLOG {
+        let mut waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(task) = (self.merge)(&mut waiting, task) else { return };
+        if waiting.len() >= MAX_BACKLOG {
             return self.reports.send(Err(StopError::Backlog(self.name)));
         }
+        waiting.push_back(task);
         // This fails only after a panic, which has been reported.
-        let _ = self.tasks.send(task);
+        let _ = self.wake.send(());
     }
 
     /// Waits until all that was submitted is done.
     pub(super) fn drain(self) {
-        drop(self.tasks);
+        drop(self.wake);
         let _ = self.thread.join();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tasks_are_merged_and_freed_while_the_thread_hangs() {
+        let ((begin, begun), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+        let reports = Reports(tokio::sync::mpsc::unbounded_channel().0);
+        let keep_newest = |waiting: &mut VecDeque<Arc<()>>, task| match waiting.back_mut() {
+            Some(last) => {
+                *last = task;
+                None
+            }
+            None => Some(task),
+        };
+        let hang = move |_, _: &Reports| _ = (begin.send(()), released.recv());
+        let worker = Worker::spawn_merging("disk", &reports, keep_newest, hang).unwrap();
+        worker.submit(Arc::default());
+        begun.recv().unwrap();
+        let contents = Arc::new(());
+        (0..100).for_each(|_| worker.submit(contents.clone()));
+        assert_eq!(Arc::strong_count(&contents), 2);
+        drop(release);
+        worker.drain();
+        assert_eq!(begun.iter().count(), 1);
     }
 }
