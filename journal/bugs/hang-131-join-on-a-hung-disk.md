@@ -1,6 +1,6 @@
 # HANG 131: `join` does not end on a hung disk
 
-**Open.** No fix has been tried.
+**Fixed.** It waits a second at most for that file.
 
 ## How it showed
 
@@ -11,10 +11,10 @@ An independent test of the disks found it at 31daad28.
 
 It removes `status.port` on the main thread, after its time limit has been kept.
 
+## Fix
+
+Another thread removes the file, in the Python package too. `join` also catches signals only after its main thread's last write, so until then one ends it at once.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_131_join_never_ends_on_a_hung_disk.py) is expected to fail.
-
-## What is left
-
-End the process from a timer that the signal starts.
+`join_ends_though_it_cannot_clear_its_port_from_a_disk_that_hangs`, in `crates/cli/tests/organiser/files.rs`.

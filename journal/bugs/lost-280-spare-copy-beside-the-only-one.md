@@ -1,6 +1,6 @@
 # LOST 280: with the key offline, a forced order's spare copy is kept beside the only one
 
-**Open.** The command now says to copy the file elsewhere, which is no fix.
+**Fixed.** The command refuses to keep its spare beside the only copy, and `--spare` names another folder.
 
 ## How it showed
 
@@ -9,11 +9,18 @@ An independent test of the organiser's orders ran `rollback --force --offline` f
 ## Cause
 
 The spare copy goes into `--dir`, which with `--offline` is a peer's folder.
+The organiser's folder may hold the first peer's too, and then the key need not be offline.
+
+## Fix
+
+If fewer than two peers have the state, and `--dir` or its `first-peer` is one, the order needs `--spare FOLDER`, outside `--dir`. With the key offline that is checked before the request is printed too.
+A recovery that keeps the floor is exempt: it rules out no other disk's state, so a lost disk costs what it would have cost without it.
 
 ## Tests
 
-`an_offline_order_keeps_its_spare_copy_outside_the_holders_folder`, in `crates/cli/tests/organiser/orders.rs`, is expected to fail.
+`a_forced_rollback_keeps_its_spare_copy_outside_the_only_holders_folder`, in `crates/cli/tests/organiser/orders.rs`.
 
-## What is left
+## Cost, and what is left
 
-Have the organiser name a folder on another disk, before anything is delivered.
+One more option. A folder that the organiser names is taken even on the holder's file system, with a warning, since a machine may have no other.
+The command knows nothing of the disks of peers whose folders it was not given.

@@ -1,6 +1,6 @@
 # WRONG 146: a resumed run steps at the unamended rate
 
-**Narrowed.** An export has the settings in force, and `init` refuses a recipe that would undo the amendments.
+**Fixed.** An export has the settings with which the run goes on from it, and `init` refuses a recipe that would undo the amendments.
 
 ## How it showed
 
@@ -10,18 +10,21 @@ An independent test of the organiser's tools found it. After `amend --lr 0.125`,
 
 An export had nothing of its seal's course.
 
+An independent test of a first fix paused a run, lowered its rate, ended it and exported it. The export had the old rate, since it went by the checkpoint's seal, and the amendment was in a later skip.
+
 ## Fix
 
 The metadata has the settings by a recipe's keys, each group's rate, and the epochs of pending amendments. A resuming `init` lists every difference. If the run was amended it refuses them,
 unless the recipe says `change_settings = true`. Taking the export's values in silence was ruled out, since the recipe would then misdescribe its run.
 
+`export` takes the run's newest list from its folder and from the peers, by a new request that needs no quorum. Amendments that began while the run stayed at that state, as in a pause or at a rollback, are in force.
+Later ones are listed as pending. If a peer has more than it shows, the file says so, and `init` refuses that too.
+
 ## Tests
 
-`a_small_run_ends_its_follower_and_is_resumed_only_with_its_amended_settings` in crates/cli/tests/organiser/amendments.rs.
+`a_small_run_ends_its_follower_and_is_resumed_only_with_its_amended_settings` and `every_export_has_the_amendments_that_were_made_in_a_pause`, in crates/cli/tests/organiser/amendments.rs.
 
-## What is left
+## Cost, and what is left
 
-A file that 31daad28 exported has no settings. Export it again.
-
-An independent test of this fix paused a run, lowered its rate, ended it and exported it. The export had the old rate, since `InForce::after` reads only the checkpoint's seal, and the amendment is in a later skip.
-Its script in `outside/bugs/open` is expected to fail.
+An export waits up to 10 s for a peer of an older release that does not show its list.
+A file knows nothing of amendments that were signed after it was written, and one that 31daad28 exported has no settings. Export it again.

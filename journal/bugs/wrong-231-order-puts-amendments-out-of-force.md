@@ -1,6 +1,6 @@
 # WRONG 231: a forced recovery puts confirmed amendments out of force
 
-**Narrowed.** An order goes beyond the epoch at which the key's folder saw them confirmed.
+**Fixed.** An order brings the key's amendments, and goes beyond the epochs of those that had begun. Where nothing shows whether one had, the command asks.
 
 ## How it showed
 
@@ -10,18 +10,23 @@ A second independent test of the organiser's tools found it. `--lr 0.125` was co
 
 The list was delivered, but waited for epoch 87 again. The order knew only the epochs of the peers in reach.
 
+A first fix left three cases, two of which an independent test of it showed: a change that was confirmed ahead by `--from`, one that 31daad28 had confirmed, and a key that is offline.
+
 ## Fix
 
-`amend` notes each anchored seal's list and epoch in `amendments-confirmed`. An order's `reached` is at least that epoch.
-That alone did nothing, since only peers' marks made a run skip. A proposer now also skips to any amendment that the order had reached.
+`amend` notes each anchored seal's list and epoch in `amendments-confirmed`, and an order's `reached` is at least that epoch. A proposer skips to any amendment that the order had reached.
+
+For a later amendment there are two runs that the survivors cannot tell apart: the others were lost before its epoch, or after. To begin it at once would end a run whose `--end --from 5000` was far off.
+So if a quorum may have gone on without the peers in reach, the command names each such amendment, and orders nothing until `--reached EPOCH` says how far the run had come.
+
+It takes the list from the key's folder, from the peers, and from `--dir`. `sign` puts an offline key's list into its answer, and the waiting command delivers it.
 
 ## Tests
 
-`a_rollback_keeps_in_force_what_had_begun_and_delivers_nothing_that_was_only_signed` in crates/cli/tests/organiser/amendments.rs.
+In crates/cli/tests/organiser/amendments.rs: `a_rollback_keeps_in_force_what_had_begun_and_delivers_nothing_that_was_only_signed`,
+`a_recovery_asks_whether_a_scheduled_amendment_had_begun_among_those_who_are_lost` and `an_offline_keys_order_brings_the_amendments_that_the_peers_have_missed`.
 
-## What is left
+## Cost, and what is left
 
-An offline key's folder sees no seal, and the command says to check the list. A change that was set for a later epoch waits for that again, unless `amend` has been run since it began.
-
-An independent test of this fix showed it with a rate that was confirmed ahead by `--from`, and with one that 31daad28 had confirmed. `recover --force` still says that amendments stay in force.
-Its script in `outside/bugs/open` is expected to fail.
+A forced order needs `--reached` in any run with a change still to come. If only an offline key knows of that change, the refusal comes after the first signature.
+A backup of the folder knows nothing of later amendments. If the peers have missed those too, no trace of them is left, and the command says that this may be so.

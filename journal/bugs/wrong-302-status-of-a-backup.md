@@ -1,6 +1,6 @@
 # WRONG 302: `status` of a backup shows the live peer
 
-**Open.** No fix has been tried.
+**Fixed.** A peer's answer counts only for the folder whose lock it holds.
 
 ## How it showed
 
@@ -11,10 +11,15 @@ A running peer's folder was copied. `status` of the copy, whose newest state was
 
 `status` follows the copied `status.port`, and checks only the peer's key (`crates/watch/src/folder.rs`).
 
+## Fix
+
+Once a peer with that key has answered, `status` and `dashboard` check that the folder is locked. No copy is, even one by hard links.
+A mark of the folder in `status.port` was ruled out, since peers of older releases write none.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/wrong_302_status_of_a_backup_shows_the_live_peer.py) is expected to fail.
+`status_of_a_copy_does_not_show_the_peer_that_runs_in_the_original`, in `crates/cli/tests/organiser/files.rs`.
 
-## What is left
+## Cost
 
-Compare the folder's identity too.
+The check holds a copy's lock for some microseconds. A peer that starts in the copy just then is refused.

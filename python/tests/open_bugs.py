@@ -13,12 +13,8 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 EVIDENCE = {
     "wrong-109": "--history 0B it keeps",
     "wrong-307": "BUG",
-    "wrong-146": "init with lr = 1.0 exited with 0",
-    "wrong-231": "the steps after it have the rates",
-    "wrong-310": "run again at epoch",
     "lost-07": "BUG",
     "hole-100": "Ada's machines by themselves",
-    "hole-291": "names asked of the mock",
     "hang-200": "`recover --yes` exits 2",
     "hang-257": "refused by a run that began from their own file",
     "lost-19": "the saved history now lacks epochs",
@@ -27,15 +23,12 @@ EVIDENCE = {
     "wrong-138": "do not take Muon's step",
     "wrong-301": "BUG",
     "wrong-140": "batches in no seal",
-    "wrong-302": "BUG",
     "hang-303": "BUG",
     "hang-127": "130 s after the restart",
     "hang-128": "states free",
     "hang-129": "the DHT lacks the new address",
     "hang-130": "still split",
     "hang-108": "steps before the amendment",
-    "hang-131": "still runs 40 s after SIGTERM",
-    "hang-132": "memory grew by",
     "hang-133": "handovers.log grew",
     "hang-134": "it has no vote",
     "late-100": "rows repeat once",
@@ -51,7 +44,7 @@ EVIDENCE = {
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
 ALWAYS_SHOWN = {"wrong-138", "hang-257", "late-100"}
 # These take many minutes, so they start first.
-SLOW = {"wrong-109", "hang-132"}
+SLOW = {"wrong-109"}
 
 
 def expected_to_fail(script):

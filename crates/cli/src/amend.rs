@@ -88,7 +88,13 @@ impl Command {
         let signed = options.office()?.map(|office| office.amendments()).transpose()?.unwrap_or_default();
         let footing = with_signed(footing, &signed)?;
         options.refuse_overruled_peers(&visit)?;
-        let added = self.changes.amendments(&Forecast::new(&charter, &footing))?;
+        let run = Forecast::new(&charter, &footing);
+        let added = self.changes.still_to_sign(&run).inspect_err(|_| {
+            for &amendment in run.unsealed() {
+                let change = words::pending(&run.list, amendment);
+                eprintln!("Signed earlier, and NOT CONFIRMED: {change}. `swarmstep amend` with no change delivers it.");
+            }
+        })?;
         let Footing { head, amendments: earlier, run_epoch } = &footing;
         self.note_confirmed(head)?;
         println!("{:?} is at epoch {run_epoch}{}.", charter.name, words::halt(head.halt()));
@@ -99,7 +105,7 @@ impl Command {
         entries
             .filter(|(_, (_, onset))| added.is_empty() || onset.is_none())
             .for_each(|(line, _)| println!("  {line}"));
-        let unsealed = &earlier.list()[head.course().amendments().list().len()..];
+        let unsealed = run.unsealed();
         for &amendment in unsealed {
             println!("  signed earlier, and delivered now: {}", words::pending(earlier.list(), amendment));
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use swarmstep_node::disk::{OldState, read_old_folder};
+use swarmstep_node::disk::{OldState, default_folder, read_old_folder};
 use swarmstep_node::find_invitation;
 use swarmstep_node::trust::Place;
 use swarmstep_node::visit::{self, FetchError, Fetched, Visit};
@@ -17,6 +17,7 @@ use swarmstep_tensor::weights::Slots;
 use tempfile::TempDir;
 
 use crate::Failure;
+use crate::join::dht_for;
 use crate::meter::Meter;
 
 #[derive(Args)]
@@ -270,8 +271,11 @@ impl Command {
         if !self.follow {
             eprintln!("Asking the swarm what it has.");
         }
+        // Without --dir, the peer that this machine has in the run says whether the public DHT may be used.
+        let dht =
+            dht_for(&self.dir.clone().or_else(|| default_folder(invitation.as_ref()).ok()).unwrap_or(folder.into()));
         let mut meter = Meter::new();
-        Ok((Visit::begin(folder, invitation, peers, move |tidings| meter.show(tidings))?, empty))
+        Ok((Visit::begin(folder, invitation, peers, dht, move |tidings| meter.show(tidings))?, empty))
     }
 
     fn fetch(&self, destination: &Destination, wish: Wish, slots: Slots) -> Result<Fetched, Failure> {

@@ -15,6 +15,7 @@ use swarmstep_node::{Member, Scouted, are_delivered, find_members};
 use tempfile::NamedTempFile;
 
 use self::list::{Form, List};
+use crate::join::dht_for;
 use crate::names::{self, Spellings};
 use crate::{Failure, revoke};
 
@@ -91,7 +92,7 @@ impl Command {
             let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
             let mut leads: Vec<_> = known.iter().map(|it| it.address).collect();
             leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
-            let found = match find_members(&invitations[0], &leads, &office.revoked()?)? {
+            let found = match find_members(&invitations[0], &leads, &office.revoked()?, &dht_for(&self.dir))? {
                 Scouted::Members(found) => Some(found),
                 Scouted::Nobody => None,
                 Scouted::Revoked => {

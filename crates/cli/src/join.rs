@@ -21,7 +21,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use self::caps::Caps;
-pub use self::caps::{Given, Limits};
+pub use self::caps::{Given, Limits, dht_for};
 use crate::Failure;
 
 /// How often the wish to leave is looked for.
@@ -88,13 +88,13 @@ impl Command {
         };
         say(format!("Joining from the folder {}, with {caps}.", folder.display()));
         swarmstep_node::rendezvous::notice(&config).into_iter().for_each(say);
-        // Until this returns, Ctrl-C simply ends the process.
         let node = Node::start(config, None::<NoTrainer>, ())?;
-        let interrupted = signals::catch()?;
         caps.keep_in(&folder)
             .unwrap_or_else(|error| say(format!("Give these limits again at the next start: {error}")));
         let page = swarmstep_watch::publish(node.handle(), &folder, self.dashboard_port.unwrap_or(0));
         let page = page.map_err(DashboardError)?;
+        // Up to here the disk may hang this thread, so Ctrl-C simply ends the process.
+        let interrupted = signals::catch()?;
         let port = node.listen_address().port();
         say(format!("Listening on TCP port {port}. The dashboard is at {} and Ctrl-C leaves.", page.url()));
         let terminal = Terminal::start(node.handle(), Style::Full)?;

@@ -1,5 +1,7 @@
 //! `swarmstep recover`, `rollback` and `sign`: from the survey of the swarm to the effect of a warrant or an order.
 
+mod spare;
+
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -12,11 +14,13 @@ use swarmstep_node::trust::{Approval, Name, Place, Request, Subject};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_node::{JoinError, StartError, text_or_file};
 use swarmstep_protocol::{
-    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, NoWarrant, Quorum, Repeat, SealName,
-    VisitError, Voter, Wish,
+    Amendments, Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, NoWarrant, Quorum, Repeat,
+    SealName, VisitError, Voter, Wish,
 };
 
+use self::spare::Spare;
 use crate::amend::through_orders::Brought;
+use crate::join::dht_for;
 use crate::meter::Meter;
 use crate::warrants::{self, Obstacle};
 use crate::{Failure, amend};
@@ -71,6 +75,8 @@ pub type Invited = BTreeMap<InvitationId, Name>;
 pub struct Recover {
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    order: OrderOptions,
 }
 
 #[derive(Args)]
@@ -83,6 +89,18 @@ pub struct Rollback {
     seal: Option<SealName>,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    order: OrderOptions,
+}
+
+/// What an order may need to be told, since no peer can say it.
+#[derive(Args)]
+struct OrderOptions {
+    /// The highest epoch that anybody has seen. It is asked for if amendments may have begun among peers who are away
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..1 << 48))]
+    reached: Option<u64>,
+    #[command(flatten)]
+    spare: Spare,
 }
 
 #[derive(Args)]
@@ -201,6 +219,7 @@ pub enum Problem {
 
 impl Recover {
     pub fn execute(self) -> Result<ExitCode, Failure> {
+        self.order.spare.check(&self.options.dir)?;
         self.attempt(warrants::MAX_IN_A_ROW)
     }
 
@@ -244,15 +263,18 @@ impl Recover {
         let draft = visit.draft();
         // Voters may come back during the download or the prompt, or the warrant may take effect after all.
         let is_still_stuck = |visit: &Visit| quorum == Quorum::Working || visit.newest() == newest;
-        options.order(visit, draft, |visit| is_still_stuck(visit) && !(had_no_warrant && visit.warrant(true).is_ok()))
+        options.order(&self.order, visit, draft, |visit| {
+            is_still_stuck(visit) && !(had_no_warrant && visit.warrant(true).is_ok())
+        })
     }
 }
 
 impl Rollback {
     pub fn execute(self) -> Result<ExitCode, Failure> {
+        self.order.spare.check(&self.options.dir)?;
         let wish = self.seal.map_or(Wish::Epoch(Epoch(self.to.unwrap_or_default())), Wish::Seal);
         let (visit, draft) = self.options.visit(Some(wish), Visit::draft)?;
-        self.options.order(visit, draft, |_| true)
+        self.options.order(&self.order, visit, draft, |_| true)
     }
 }
 
@@ -269,6 +291,8 @@ impl Sign {
         let (risk, knows_all_volunteers) = (office.risk(&request)?, office.knows_all_volunteers()?);
         let charter = office.charter().charter().clone();
         let run = &charter.name;
+        let is_order = matches!(request.subject, Subject::Order(_));
+        let amendments = if is_order { office.amendments()? } else { Amendments::default() };
         drop(office);
         match &request.subject {
             Subject::Warrant(warrant) => {
@@ -284,6 +308,12 @@ impl Sign {
                 eprintln!(
                     "  Saved checkpoints may be lost by it: the command that made the request has said what is known."
                 );
+                if let list @ [_, ..] = amendments.list() {
+                    eprintln!(
+                        "  If many voters are away, it also delivers those of these amendments that the peers lack:"
+                    );
+                    list.iter().for_each(|&it| eprintln!("    {}", amend::words::pending(list, it)));
+                }
             }
         }
         if !knows_all_volunteers && request.voters().is_some() {
@@ -297,9 +327,11 @@ impl Sign {
         if !self.yes {
             confirm()?;
         }
-        writeln!(io::stdout(), "{}", Office::open(&self.dir)?.approve(&request, risk)?)?;
+        let mut approval = Office::open(&self.dir)?.approve(&request, risk)?;
+        approval.amendments = amendments;
+        writeln!(io::stdout(), "{approval}")?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
-        if matches!(request.subject, Subject::Order(_)) {
+        if is_order {
             eprintln!("If you do not, or it says that nothing was ordered, run `swarmstep sign --abandon` here.");
         }
         Ok(ExitCode::SUCCESS)
@@ -327,7 +359,9 @@ impl Options {
             let revocations = office.map(|office| office.revocations()).transpose()?.unwrap_or_default();
             eprintln!("Asking the swarm what it has.");
             let mut meter = Meter::new();
-            let mut visit = Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?;
+            let mut visit = Visit::begin(&self.dir, invitation, &self.peers, dht_for(&self.dir), move |tidings| {
+                meter.show(tidings)
+            })?;
             visit.exclude(revocations);
             chosen.map(|peer| visit.go_by(peer)).transpose()?;
             wish.into_iter().for_each(|wish| visit.verify(wish));
@@ -417,28 +451,21 @@ impl Options {
     }
 
     /// Sees to it that no lost disk takes a signed order's state with it. True if that took a copy on this machine.
-    fn secure_state(&self, visit: &mut Visit, draft: &Draft, order: &Anchor) -> Result<bool, Failure> {
+    fn secure_state(&self, spare: &Spare, visit: &mut Visit, draft: &Draft, order: &Anchor) -> Result<bool, Failure> {
         eprintln!("Having the peers copy and keep that state. If this is interrupted, the run stays as it is.");
         let (have, needed) = (visit.reserve(order)?, draft.copies);
         if have >= needed {
             return Ok(false);
         }
         self.force.then_some(()).ok_or(Problem::TooFewCopies { have, needed })?;
-        eprintln!("Only {have} of the peers have it on their disks, so this keeps a copy before it orders anything.");
-        println!(
-            "A copy of that state is in {}. If the peers lose theirs, put it into the folder `states` of one of them, and \
-             restart that. Delete it once the run has saved again.",
-            visit.keep_copy(draft)?.display()
-        );
-        if self.offline {
-            println!("COPY IT TO ANOTHER DISK NOW: it is in a peer's folder, and would be lost with that peer's own.");
-        }
+        spare.keep(&self.dir, visit, draft, have)?;
         Ok(true)
     }
 
     /// Takes a visit that has tried to draft an order through all the other steps, if that `is_needed` to the end.
     fn order(
         &self,
+        given: &OrderOptions,
         mut visit: Visit,
         draft: Answer<Option<Draft>>,
         is_needed: impl Fn(&Visit) -> bool,
@@ -453,8 +480,8 @@ impl Options {
             Err(FetchError::Visit(VisitError::NoAnswer)) => Err(Problem::NoAnswer)?,
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
-        let brought = Brought::by(self.office()?, draft.is_at_work)?;
-        draft.order.reached = draft.order.reached.max(brought.reached);
+        let mut brought = Brought::by(self.office()?, draft.is_at_work)?;
+        draft.order.reached = draft.order.reached.max(brought.reached).max(Epoch(given.reached.unwrap_or(0)));
         let request = Request { basis: draft.basis.clone(), subject: Subject::Order(draft.order.clone().into()) };
         let office = self.office()?;
         let risk = office.as_ref().map(|office| office.risk(&request)).transpose()?.flatten();
@@ -468,14 +495,33 @@ impl Options {
         if (draft.stakes.are_many_away || draft.stakes.lacks_peers) && !self.force {
             return Err(Problem::TooFewPeers.into());
         }
+        // If a quorum may have gone on without these peers, it may have had more amendments, and come to their epochs.
+        let may_be_behind = draft.stakes.are_many_away && !draft.is_at_work || risk > Some(Risk::FolderIsCopy);
+        let theirs = may_be_behind.then(|| visit.amendments()).transpose()?;
+        let check_amendments = |brought: &Brought| match (&theirs, given.reached) {
+            (Some(theirs), None) => brought.check_all_have_begun(theirs, draft.order.reached),
+            _ => Ok(()),
+        };
+        check_amendments(&brought)?;
+        if self.offline && self.force {
+            // A refusal after the signing would cost a second trip to the key.
+            let copies = visit.copies()?;
+            given.spare.folder(&self.dir, &visit, &draft, copies)?;
+        }
         let pasted = self.ask(&mut visit, &request)?.map(|line| text_or_file::<Approval>(&line)).transpose()?;
+        if let (Some(Approval { amendments, .. }), Some(theirs)) = (&pasted, &theirs) {
+            visit.are_genuine(amendments).then_some(()).ok_or(Problem::Forged)?;
+            brought = Brought::beyond(&theirs.newest, amendments.clone());
+            check_amendments(&brought)?;
+            brought.warnings.iter().for_each(|warning| eprintln!("  {warning}"));
+        }
         let look_again = |visit: &mut Visit| -> Result<(), Failure> {
             Ok((visit.still_holds(&draft)? && is_needed(visit)).then_some(()).ok_or(Problem::Stale)?)
         };
         look_again(&mut visit)?;
         let approval = pasted.map_or_else(|| Office::open(&self.dir)?.approve_withheld(&request, risk), Ok)?;
         let order = request.signed_order(&visit.charter().run(), &approval).ok_or(Problem::Forged)?;
-        let has_own_copy = self.secure_state(&mut visit, &draft, &order)?;
+        let has_own_copy = self.secure_state(&given.spare, &mut visit, &draft, &order)?;
         // Copying may have taken hours.
         look_again(&mut visit)?;
         if !has_own_copy && visit.copies()? < draft.copies {
@@ -604,7 +650,9 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, risk: Option<Risk>) 
     if !order.is_rollback() && reached > epoch {
         println!("  The run had reached epoch {reached}. What was trained after epoch {epoch} is lost.");
     }
-    println!("  Epoch numbers never fall, so the next to close will be above {reached}. Amendments stay in force.");
+    println!(
+        "  Epoch numbers never fall, so the next to close will be above {reached}. Amendments that had begun by then stay in force."
+    );
     let next = names(visit, invited, order.voters.as_ref().map_or(&[][..], |voters| voters.list()));
     println!("  {} of the {voters} voters answered. The new voters: {next}.", voters - stakes.silent.len());
     if !stakes.silent.is_empty() {

@@ -15,6 +15,7 @@ use swarmstep_node::{Scouted, Unconfirmed, deliver, find_members, is_delivered, 
 use swarmstep_protocol::Handover;
 
 pub use self::pending::{deliver_pending, warn_of_undelivered};
+use crate::join::dht_for;
 use crate::names::{self, Spellings};
 use crate::{Failure, warrants};
 
@@ -159,10 +160,15 @@ impl Command {
     fn members_from_dht(&self) -> Result<Option<Vec<Place>>, Failure> {
         let office = self.name.as_ref().map(|_| Office::open(&self.dir)).transpose()?;
         let Some(office) = office.filter(|it| it.charter().charter().clauses.rendezvous) else { return Ok(None) };
-        Ok(match find_members(&office.passing_invitation(&self.peers)?, &[], &office.revoked()?)? {
-            Scouted::Members(found) if !found.is_empty() => Some(found.iter().map(|it| it.address.into()).collect()),
-            _ => None,
-        })
+        Ok(
+            match find_members(&office.passing_invitation(&self.peers)?, &[], &office.revoked()?, &dht_for(&self.dir))?
+            {
+                Scouted::Members(found) if !found.is_empty() => {
+                    Some(found.iter().map(|it| it.address.into()).collect())
+                }
+                _ => None,
+            },
+        )
     }
 
     /// A vote ends at once, but dropping the voter takes a quorum of the old list, or else a warrant. Gives the number of
@@ -172,7 +178,7 @@ impl Command {
             let office = Office::open(&self.dir)?;
             let (invitation, revocations) = (office.passing_invitation(&notice.peers)?, office.revocations()?);
             drop(office);
-            let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop)?;
+            let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, dht_for(&self.dir), drop)?;
             visit.exclude(revocations);
             Ok((visit.handover(HANDOVER_PATIENCE)?, visit))
         };

@@ -184,6 +184,11 @@ impl Office {
         self.knows_all_orders()?.then_some(()).ok_or_else(|| OfficeError::Unclaimable(self.folder.clone()))
     }
 
+    /// Where it is.
+    pub fn folder(&self) -> &Path {
+        &self.folder
+    }
+
     /// The signed charter.
     pub fn charter(&self) -> &SignedCharter {
         self.organiser.charter()

@@ -58,10 +58,15 @@ pub(crate) struct Found {
 
 /// Asks the peers that `invitation` names and those `known` before for others, and these in turn. The `revoked` count
 /// as nobody. Blocks for two seconds at most, unless nobody answers and the run has records in the DHT to go on with.
-pub fn find_members(invitation: &Invitation, known: &[SocketAddr], revoked: &[InvitationId]) -> io::Result<Scouted> {
+pub fn find_members(
+    invitation: &Invitation,
+    known: &[SocketAddr],
+    revoked: &[InvitationId],
+    dht: &Dht,
+) -> io::Result<Scouted> {
     match ask(invitation, known, revoked)? {
         Scouted::Nobody if invitation.record_keys().is_some() => {
-            ask(invitation, &rendezvous::look_up(invitation, &Dht::Usual)?, revoked)
+            ask(invitation, &rendezvous::look_up(invitation, dht)?, revoked)
         }
         scouted => Ok(scouted),
     }

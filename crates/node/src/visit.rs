@@ -2,6 +2,7 @@
 //!
 //! It reads a peer's folder, but neither takes its lock nor changes its files, so it works beside a running peer.
 
+mod amendments;
 mod follow;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,9 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch,
-    Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, RunEnd,
-    Seal, SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
+    Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Course, Delivery, Draft,
+    Epoch, Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal,
+    Repeat, RunEnd, Seal, SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -20,13 +21,14 @@ use swarmstep_trust::{Invitation, Name, Place, Request, Revocation, SignedCharte
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval};
 
+pub use self::amendments::KnownAmendments;
 pub use self::follow::Next;
 use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::disk::{self, Addresses, Dossier, FolderError};
 use crate::keys::Identity;
 use crate::net::{self, NetEvent, Network};
-use crate::rendezvous::Rendezvous;
+use crate::rendezvous::{Dht, Rendezvous};
 use crate::tuning::OPENING_SECONDS;
 use crate::{Config, Ed25519Verifier, JoinError, StartError, join, places, transport};
 
@@ -35,9 +37,7 @@ const TICK: Duration = Duration::from_millis(100);
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// The public DHT needs longer.
 const RENDEZVOUS_PATIENCE: Duration = Duration::from_secs(40);
-/// Where an order's state is kept if too few peers have it.
-const SPARE_FOLDER: &str = "spare-states";
-/// That copy is fetched so many chunks at a time, since the whole state may not fit in memory.
+/// The spare copy of an order's state is fetched so many chunks at a time, since the whole state may not fit in memory.
 const COPY_BATCH: u32 = 64;
 /// A visitor sends nothing but requests and anchors.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
@@ -49,6 +49,8 @@ pub struct Visit {
     admission: Arc<Admission>,
     clock: Clock,
     visitor: Visitor,
+    /// Those of its folder, and of the state that it has fetched.
+    amendments: KnownAmendments,
     rendezvous: Rendezvous,
     /// The size of what it has been sent for, until that is here.
     total_bytes: Option<u64>,
@@ -80,6 +82,10 @@ pub struct Fetched {
     pub charter: Arc<Charter>,
     /// The seal.
     pub seal: Seal,
+    /// The amendments under which the run goes on from this state. Some may have come after its seal.
+    pub course: Course,
+    /// False if a peer has more amendments, and has not shown them.
+    pub has_all_amendments: bool,
     /// The chunks. Those that were not asked for may be empty.
     pub state: Vec<Chunk>,
     /// See [`StateCopy::is_saved`].
@@ -123,18 +129,20 @@ pub enum FetchError {
 
 impl Visit {
     /// `folder` is a peer's or the organiser's, for what it knows of the run, or it is empty. Without an `invitation`
-    /// the folder's is used. The swarm is looked for at `peers`, the invitation's peers, and those that the folder remembers.
+    /// the folder's is used. The swarm is looked for at `peers`, the invitation's peers, and those that the folder remembers,
+    /// and then in the `dht` if the run has records there.
     pub fn begin(
         folder: &Path,
         invitation: Option<Invitation>,
         peers: &[Place],
+        dht: Dht,
         tell: impl FnMut(Tidings) + 'static,
     ) -> Result<Self, FetchError> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
         let has_records = invitation.as_ref().is_some_and(|it| it.record_keys().is_some());
         let search_patience = if has_records { RENDEZVOUS_PATIENCE } else { SEARCH_PATIENCE };
-        let mut config = Config { search_patience, ..Config::new(folder, invitation) };
+        let mut config = Config { search_patience, dht, ..Config::new(folder, invitation) };
         let remembered = Addresses::of(folder);
         // The folder's own peer may be running, and may be the only one that this machine can reach.
         let own = remembered.port().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
@@ -150,9 +158,11 @@ impl Visit {
             return Err(StartError::from(JoinError::Revoked(invitation.volunteer().name)).into());
         }
         let network = runtime.block_on(undialable_network(&charter, &identity, &admission, clock))?;
+        // Whatever cannot be read is left out, since the swarm may have it.
+        let disk = own_disk(folder, &signed).0;
+        let amendments = KnownAmendments::on_disk(&disk.anchors);
         let arrival = Arrival {
-            // Whatever cannot be read is left out, since the swarm may have it.
-            disk: own_disk(folder, &signed).0,
+            disk,
             charter,
             organiser: PeerKey(signed.run().organiser.0),
             verifier: Arc::new(identity),
@@ -165,6 +175,7 @@ impl Visit {
             admission,
             clock,
             visitor: Visitor::new(arrival, clock.now()),
+            amendments,
             rendezvous: Rendezvous::start(&invitation, &config.dht).map_err(StartError::Threads)?,
             total_bytes: None,
             tell: Box::new(tell),
@@ -197,7 +208,7 @@ impl Visit {
         self.visitor.fetch(wish, wanted);
         loop {
             let copy = self.outcome()?;
-            let StateCopy { has_conflict, has_answer, run_epoch, first, .. } = copy;
+            let StateCopy { has_conflict, has_answer, run_epoch, first, last, .. } = copy;
             let StateCopy { seal, chunks, is_saved, is_newest, is_current, is_at_recovery, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
@@ -209,7 +220,11 @@ impl Visit {
             };
             if let Some(state) = state {
                 self.finish_progress();
+                self.amendments.add(seal.course().amendments());
+                let known = self.amendments()?;
                 return Ok(Fetched {
+                    course: known.course_after(&charter, &seal, &first.body, &last.body),
+                    has_all_amendments: known.is_whole(),
                     charter,
                     seal,
                     state,
@@ -327,11 +342,16 @@ impl Visit {
         self.until(|visitor| visitor.copies())
     }
 
-    /// Fetches the state of a draft into the visit's folder, as a file that any peer can start from. Gives its path.
-    pub fn keep_copy(&mut self, draft: &Draft) -> Result<PathBuf, FetchError> {
+    /// Whether the peer's folder at this path has a state.
+    pub fn is_stored_in(&self, folder: &Path, state: Rank) -> bool {
+        disk::stored_seals(folder, &self.charter).into_iter().flatten().any(|seal| seal.rank() == state)
+    }
+
+    /// Fetches the state of a draft into `folder`, as a file that any peer can start from. Gives its path.
+    pub fn keep_copy(&mut self, draft: &Draft, folder: &Path) -> Result<PathBuf, FetchError> {
         let charter = self.charter.charter().clone();
         self.total_bytes = Some(charter.model.state_values() * size_of::<f32>() as u64);
-        let (folder, count) = (self.folder.join(SPARE_FOLDER), charter.model.state_chunks());
+        let count = charter.model.state_chunks();
         let (seal, mut failure) = (self.outcome()?.seal, None);
         (seal.rank() == draft.state).then_some(()).ok_or(VisitError::NoState)?;
         let batches = (0..count).step_by(COPY_BATCH as usize).map_while(|first| {
@@ -339,7 +359,7 @@ impl Visit {
             self.outcome().map_err(|error| failure = Some(error)).ok()?.chunks
         });
         let state = batches.flatten().map(|(_, chunk)| chunk.coded().decode());
-        let written = disk::write_spare_state(&folder, &charter.model, &seal, state);
+        let written = disk::write_spare_state(folder, &charter.model, &seal, state);
         self.finish_progress();
         failure.map_or(Ok(()), Err)?;
         Ok(written.map_err(StartError::from)?)
@@ -535,6 +555,7 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         return Err(FetchError::Unreadable(error));
     }
     let mut log = AnchorLog::new(&charter, PeerKey(signed.run().organiser.0));
+    let amendments = KnownAmendments::on_disk(&anchors);
     let last_era = anchors.last().map_or(0, |anchor| anchor.body.id.era);
     anchors.into_iter().for_each(|anchor| _ = log.accept(anchor, &Ed25519Verifier));
     let others = states.iter().map(|seal| seal.rank()).filter(|it| Some(SealName::of(it.seal)) != named);
@@ -558,6 +579,8 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     let (is_current, is_at_recovery, has_conflict, has_answer) = Default::default();
     let first = log.first_anchor().clone();
     Ok(Fetched {
+        course: amendments.course_after(&charter, &seal, &first.body, anchor),
+        has_all_amendments: true,
         charter,
         seal,
         state,

@@ -98,7 +98,7 @@ impl Destination {
         let epoch = seal.epoch.max(charter.clauses.first_epoch);
         let mut metadata = facts(charter.id(), &charter.model, (epoch, seal.closed), seal.hash(), seal.state_root());
         metadata.insert("swarmstep.era".into(), first.body.id.era.to_string());
-        metadata.insert(SETTINGS_KEY.into(), serde_json::json!(InForce::after(charter, seal)).to_string());
+        metadata.insert(SETTINGS_KEY.into(), serde_json::json!(InForce::after(fetched)).to_string());
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use swarmstep_protocol::{Change, Charter, Seal, Settings, Shape};
+use swarmstep_node::visit::Fetched;
+use swarmstep_protocol::{Amendment, Change, Charter, Halt, Settings, Shape};
 use swarmstep_tensor::Schedule;
 
 #[derive(Serialize, Deserialize)]
@@ -14,21 +15,30 @@ pub(crate) struct InForce {
     rates: BTreeMap<String, f64>,
     /// The epochs of the amendments that were still to come.
     pending: BTreeSet<u64>,
+    /// Whether the run had more amendments, which no peer has shown.
+    #[serde(default)]
+    lacks_amendments: bool,
     /// Whether the run's own recipe would give something else.
     pub is_amended: bool,
 }
 
 impl InForce {
-    /// Those of the update after a seal.
-    pub fn after(charter: &Charter, seal: &Seal) -> Self {
-        let (settings, model) = (seal.course().settings(charter, seal.closed + 1), &charter.model);
+    /// Those of the update after a state.
+    pub fn after(fetched: &Fetched) -> Self {
+        let Fetched { charter, seal, course, has_all_amendments, run_epoch, .. } = fetched;
+        let (settings, model) = (course.settings(charter, seal.closed + 1), &charter.model);
         let firsts = BTreeMap::from_iter(model.trained().iter().rev().map(|tensor| (tensor.group, &tensor.name)));
         let rate = |group: usize| settings.schedule.peak_rate * model.groups()[group].rate_scale;
-        let pending =
-            seal.course().pending().filter(|it| !matches!(it.change, Change::Version(_) | Change::Halt(None)));
-        let pending = BTreeSet::from_iter(pending.map(|it| it.from.0));
+        let would_be_missed = |it: &Amendment| match it.change {
+            Change::Version(_) | Change::Halt(None | Some(Halt::Closed)) => false,
+            // Whoever resumes a run that has been halted since this state means it to go on.
+            Change::Halt(_) => it.from > run_epoch.next() || seal.course().amendments().list().contains(it),
+            _ => true,
+        };
+        let pending = BTreeSet::from_iter(course.pending().filter(would_be_missed).map(|it| it.from.0));
         Self {
-            is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty(),
+            is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty() || !has_all_amendments,
+            lacks_amendments: !has_all_amendments,
             keys: keys(settings),
             rates: firsts.into_iter().map(|(group, name)| (name.clone(), rate(group))).collect(),
             pending,
@@ -51,7 +61,8 @@ impl InForce {
         });
         let pending =
             self.pending.iter().map(|epoch| format!("an amendment was set for epoch {epoch}, and none is here"));
-        keys.chain(rates).chain(pending).collect()
+        let unseen = "the run had later amendments, which the file lacks (an export with a peer's --dir has them)";
+        keys.chain(rates).chain(pending).chain(self.lacks_amendments.then(|| unseen.into())).collect()
     }
 }
 

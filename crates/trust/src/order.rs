@@ -16,6 +16,8 @@ const REQUEST: &str = "request";
 const APPROVAL: &str = "approval";
 /// An order with the most voters and the longest list of ids fits in this.
 const MAX_LETTERS: usize = 24_576;
+/// And an approval with the most amendments in this.
+const MAX_APPROVAL_LETTERS: usize = 49_152;
 
 /// A warrant, an order or an amendment that is yet to be signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,6 +52,10 @@ pub struct Approval {
     /// What an order supersedes besides the ids of its request.
     unseen: BTreeSet<u64>,
     signature: Signature,
+    /// With an order, all that the key has signed, since the peers who are left may have missed some. In the text they follow
+    /// the rest, where older releases ignore them.
+    #[serde(skip)]
+    pub amendments: Amendments,
 }
 
 impl Request {
@@ -78,7 +84,7 @@ impl Request {
                 unseen = order.signed_ids().filter(|it| *it != id && !self.basis.signed_ids.contains(it)).collect();
             }
         }
-        Approval { id, unseen, signature }
+        Approval { id, unseen, signature, amendments: Amendments::default() }
     }
 
     /// The signed order, if the organiser of `run` gave `approval` for this very request.
@@ -130,12 +136,18 @@ impl FromStr for Approval {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        text::read_up_to(MAX_LETTERS, APPROVAL, text)
+        match text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text) {
+            Ok((approval, amendments)) => Ok(Self { amendments, ..approval }),
+            Err(_) => text::read_up_to(MAX_LETTERS, APPROVAL, text),
+        }
     }
 }
 
 impl fmt::Display for Approval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&text::write(APPROVAL, self))
+        f.write_str(&match self.amendments.list() {
+            [] => text::write(APPROVAL, self),
+            _ => text::write(APPROVAL, &(self, &self.amendments)),
+        })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use swarmstep_node::disk::{FolderError, read_charter};
+use swarmstep_node::disk::{FolderError, is_idle, read_charter};
 use swarmstep_node::status::Phase;
 use swarmstep_node::{Handle, JoinError, Status};
 
@@ -17,6 +17,8 @@ use crate::stderr::AboveBar;
 const PORT_FILE: &str = "status.port";
 const PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_EVERY: Duration = Duration::from_secs(1);
+/// The file is left behind if it cannot be removed within this long, so that a disk that hangs keeps no process alive.
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A peer's status is served until this is dropped.
 pub struct Published {
@@ -55,11 +57,16 @@ impl Published {
 
 impl Drop for Published {
     fn drop(&mut self) {
-        // The folder may have a new peer already.
-        let ours = format!("{} ", self.server.address().port());
-        if fs::read_to_string(&self.file).is_ok_and(|line| line.starts_with(&ours)) {
-            let _ = fs::remove_file(&self.file);
-        }
+        let (file, ours) = (self.file.clone(), format!("{} ", self.server.address().port()));
+        let (done, is_done) = channel();
+        let _ = thread::Builder::new().spawn(move || {
+            // The folder may have a new peer already.
+            if fs::read_to_string(&file).is_ok_and(|line| line.starts_with(&ours)) {
+                let _ = fs::remove_file(&file);
+            }
+            done.send(())
+        });
+        let _ = is_done.recv_timeout(REMOVAL_PATIENCE);
     }
 }
 
@@ -79,7 +86,8 @@ pub enum NoPeer {
 pub fn find(folder: &Path) -> Result<Status, NoPeer> {
     let empty = || JoinError::if_organisers(folder).map_or_else(|| NoPeer::Empty(folder.into()), NoPeer::Misnamed);
     let why = || read_charter(folder).err().map_or_else(empty, NoPeer::Refused);
-    ask(folder).or_else(|| Status::from_folder(folder)).ok_or_else(why)
+    // A copy of a running peer's folder has its port and its key, but not its lock.
+    ask(folder).filter(|_| !is_idle(folder)).or_else(|| Status::from_folder(folder)).ok_or_else(why)
 }
 
 fn ask(folder: &Path) -> Option<Status> {

@@ -116,6 +116,24 @@ pub enum Mistake {
 }
 
 impl Changes {
+    /// As [`Self::amendments`], but nothing if all that is left to do is to deliver what an interrupted command has signed.
+    pub fn still_to_sign(&self, run: &Forecast) -> Result<Vec<Amendment>, Mistake> {
+        let is_same = |new: &Amendment, old: &Amendment| {
+            let is_dated = self.from.is_some() && !matches!(new.change, Change::Withdraw(_));
+            new.change == old.change && if is_dated { new.from == old.from } else { new.from >= old.from }
+        };
+        let repeats_last = |count: usize| {
+            let (before, last) = run.list.split_at(run.list.len() - count);
+            let again = self.amendments(&Forecast { list: before.into(), ..*run }).unwrap_or_default();
+            again.len() == count && again.iter().zip(last).all(|(new, old)| is_same(new, old))
+        };
+        match self.amendments(run) {
+            _ if (1..=run.unsealed().len()).any(repeats_last) => Ok(Vec::new()),
+            Err(Mistake::NoChange) if !run.unsealed().is_empty() => Ok(Vec::new()),
+            other => other,
+        }
+    }
+
     /// What is to be signed. That is nothing if no change was asked for.
     pub fn amendments(&self, run: &Forecast) -> Result<Vec<Amendment>, Mistake> {
         let (named, next) = (self.named(), run.run_epoch.next());

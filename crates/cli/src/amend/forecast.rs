@@ -26,6 +26,11 @@ impl<'a> Forecast<'a> {
         Self { list: [&self.list, added].concat(), ..*self }
     }
 
+    /// Those that are signed, and that the anchored seal lacks.
+    pub fn unsealed(&self) -> &[Amendment] {
+        &self.list[self.course.amendments().list().len()..]
+    }
+
     pub fn halt(&self) -> Option<Halt> {
         self.course.halt()
     }

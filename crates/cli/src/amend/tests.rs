@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use swarmstep_protocol::{Amendments, Charter, Clauses, Course, Epoch, Halt, Manifest, PeerKey, Samples, Staleness};
 use swarmstep_tensor::{Codec, Model};
 
+use super::changes::Mistake;
 use super::{Changes, Forecast, check_effect, redate};
 
 #[derive(Parser)]
@@ -78,6 +79,9 @@ impl Run {
         self.steps(delay);
         let (first, list) = (self.signed.list().len(), self.forecast().with(&added).list);
         self.signed = Amendments::new(&list, Default::default());
+        // Had it been interrupted here, the same command would only deliver that.
+        let again = parse(options).still_to_sign(&self.forecast());
+        assert!(again == Ok(Vec::new()) || delay > 0 && again != Err(Mistake::NoChange), "{options}: {again:?}");
         self.seal(self.epoch + 1, self.closed);
         check_effect(&self.charter, &self.course, first..list.len()).map_err(|it| it.to_string())
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use swarmstep_node::Config;
 use swarmstep_node::disk::{self, FolderError};
+use swarmstep_node::office::FIRST_PEER_FOLDER;
 use swarmstep_node::rendezvous::Dht;
 use swarmstep_tensor::Hash;
 
@@ -163,6 +164,17 @@ impl Limits {
     }
 }
 
+/// The DHT for a command that is given this folder: a peer's, or the organiser's, which may hold the first peer's.
+pub fn dht_for(folder: &Path) -> Dht {
+    if Dht::is_public_allowed().is_none() && forbids_public_dht(folder) { Dht::Off } else { Dht::Usual }
+}
+
+/// A file that cannot be read may have said so.
+fn forbids_public_dht(folder: &Path) -> bool {
+    let forbids = |folder: &Path| Limits::kept_in(folder).map_or(true, |kept| kept.no_public_dht);
+    forbids(folder) || forbids(&folder.join(FIRST_PEER_FOLDER))
+}
+
 type Fields = BTreeMap<String, Value>;
 
 fn checksum(fields: &Fields) -> String {
@@ -225,6 +237,21 @@ mod tests {
         assert_eq!(fs::read(&path).unwrap(), spaced);
         Limits::default().keep_in(folder.path()).unwrap();
         assert!(Limits::kept_in(folder.path()).unwrap() == Limits::default());
+    }
+
+    #[test]
+    fn commands_keep_off_the_public_dht_if_their_folder_or_the_first_peers_in_it_says_so() {
+        let office = tempfile::tempdir().unwrap();
+        let peer = office.path().join(FIRST_PEER_FOLDER);
+        let forbid = || [office.path(), &peer].map(forbids_public_dht);
+        assert_eq!(forbid(), [false; 2]);
+        fs::create_dir(&peer).unwrap();
+        for no_public_dht in [true, false] {
+            Limits { no_public_dht, ..Limits::default() }.keep_in(&peer).unwrap();
+            assert_eq!(forbid(), [no_public_dht; 2]);
+        }
+        fs::write(peer.join(CAPS_FILE), "damaged").unwrap();
+        assert_eq!(forbid(), [true; 2]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use swarmstep_node::trust::{Name, Notice, Place};
 use swarmstep_node::{Scouted, deliver, find_members};
 
 use super::IF_IT_VOTED;
+use crate::join::dht_for;
 use crate::{Failure, names};
 
 /// Tries `peers`, or else all that the folder knows of, and says what has come of it.
@@ -16,7 +17,7 @@ pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<(), Failure> 
     let invitation = office.passing_invitation(peers)?;
     let known = office.members()?.into_iter().map(|it| it.address).chain(office.seen_by_first_peer());
     let known = Vec::from_iter(known.filter(|_| peers.is_empty()));
-    let peers = match find_members(&invitation, &known, &office.revoked()?)? {
+    let peers = match find_members(&invitation, &known, &office.revoked()?, &dht_for(office.folder()))? {
         Scouted::Members(found) => {
             invitation.peers().iter().cloned().chain(found.iter().map(|it| it.address.into())).collect()
         }

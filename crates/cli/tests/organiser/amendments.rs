@@ -4,12 +4,13 @@ use std::fs;
 
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Request, Subject};
-use swarmstep_protocol::{Amendment, Amendments, Change, Epoch, Halt, Seal};
+use swarmstep_protocol::{Amendment, Amendments, Change, Epoch, Halt, Proof, Seal};
 
+use crate::backups::shell;
 use crate::export::swarm;
-use crate::orders::{answering, name_in_office};
+use crate::orders::{answering, name_in_office, with_offline_key};
 use crate::program::{Program, eventually};
-use crate::run::{RECIPE, Run};
+use crate::run::{Helper, RECIPE, Run};
 use crate::trainer::Training;
 
 /// The first weight after these seals, if the rate was 1 before the epoch `from` and a quarter since.
@@ -194,4 +195,97 @@ fn a_follower_outlasts_the_peer_that_it_was_sent_to_and_does_not_go_by_a_stopped
     let mut follower = Program::start(run.command("export two --follow --dir ada"));
     follower.says("the saved checkpoint of epoch");
     assert!(epochs("two").iter().all(|&epoch| epoch > stale.0));
+}
+
+/// The rate of the first step that a new trainer makes in the run of this peer.
+fn next_rate(run: &Run, peer: &Helper) -> f64 {
+    fs::remove_dir_all(run.path("trainer")).unwrap();
+    let trainer = Training::join(run, peer);
+    let closed = eventually("a seal", || trainer.seals().pop()).closed;
+    trainer.until(|seal| seal.closed > closed);
+    let charter = swarmstep_node::disk::read_charter(&run.path("office")).unwrap().unwrap();
+    trainer.seals().pop().unwrap().course().settings(&charter, closed + 1).schedule.peak_rate
+}
+
+/// Ada alone, who was off while the others took an amendment of the rate and came to its epoch. Gives their last epoch too.
+fn survivor_of_a_scheduled_amendment() -> (Run, Helper, u64) {
+    let (run, [first, ada, ben], trainer, _) = swarm("");
+    name_in_office(&run, &first);
+    drop(ada);
+    let from = trainer.seals().pop().unwrap().epoch.0 + 12;
+    run.succeed(&format!("amend --dir office --lr 0.25 --from {from} --yes"));
+    let reached = trainer.until(|seal| seal.epoch.0 >= from);
+    drop((first, ben, trainer));
+    let ada = run.start("ada", "");
+    name_in_office(&run, &ada);
+    (run, ada, reached)
+}
+
+#[test]
+fn a_recovery_asks_whether_a_scheduled_amendment_had_begun_among_those_who_are_lost() {
+    let (run, ada, reached) = survivor_of_a_scheduled_amendment();
+    let recover = "recover --dir office --force --yes";
+    let refusal = run.attempt(recover);
+    ["lr will be 0.25", "--reached EPOCH"].into_iter().for_each(|words| refusal.assert_refused(words));
+    assert!(!run.path("office/orders").exists());
+    run.succeed(&format!("{recover} --reached {reached}"));
+    assert_eq!(next_rate(&run, &ada), 0.25);
+}
+
+#[test]
+fn an_offline_keys_order_brings_the_amendments_that_the_peers_have_missed() {
+    let (run, ada, reached) = survivor_of_a_scheduled_amendment();
+    let recover = "recover --dir ada --force --offline";
+    with_offline_key(&run, recover).assert_refused("--reached EPOCH");
+    run.succeed("sign --abandon --dir office");
+    let outcome = with_offline_key(&run, &format!("{recover} --reached {reached}"));
+    assert!(outcome.succeeded, "{}", outcome.said);
+    assert_eq!(next_rate(&run, &ada), 0.25);
+}
+
+#[test]
+fn every_export_has_the_amendments_that_were_made_in_a_pause() {
+    let (run, [first, ada, ben], trainer, steps) = swarm("");
+    name_in_office(&run, &first);
+    let older = run.anchor("ada").floor.rank.epoch;
+    trainer.until(|seal| seal.closed == steps + 1);
+    run.succeed("amend --dir office --pause --yes");
+    run.wait_until_saved("ada", steps + 1);
+    run.succeed("amend --dir office --lr 0.125 --end --yes");
+    let ended_at = Office::open(&run.path("office")).unwrap().confirmed_amendments().unwrap().1;
+    eventually("Ada to have it on her disk", || {
+        let (_, log) = swarmstep_node::disk::read_votes(&run.path("ada")).ok()?;
+        let has_all = log.iter().any(|it| matches!(&it.proof, Proof::Amendments(all) if all.list().len() == 3));
+        (has_all && run.anchor("ada").head.epoch >= ended_at).then_some(())
+    });
+    let resume = |source: &str, recipe: &str| {
+        shell(&run, "rm -rf next first.safetensors");
+        run.succeed(&format!("export first.safetensors --optimizer {source}"));
+        fs::write(run.path("next.toml"), format!("resume = true\n{recipe}")).unwrap();
+        run.attempt("init next.toml --dir next")
+    };
+    let invitation = format!("--invitation {}", run.invite("archive", &ada));
+    resume(&invitation, RECIPE).assert_refused("`lr` was 0.125, and is 1.0 here");
+    let same = resume("--dir ada", &RECIPE.replace("lr = 1", "lr = 0.125"));
+    assert!(same.succeeded, "{}", same.said);
+    resume(&format!("{invitation} --epoch {older}"), RECIPE).assert_refused("an amendment was set for epoch");
+    drop((first, ben, trainer));
+    for source in [&format!("{invitation} --epoch {older}"), "--dir ada --offline"] {
+        resume(source, RECIPE).assert_refused("change_settings");
+    }
+}
+
+#[test]
+fn an_amendment_that_was_signed_and_not_delivered_is_finished_by_the_same_command() {
+    let (run, first) = Run::begin("");
+    name_in_office(&run, &first);
+    let interrupted = answering(&run, "amend --dir first --offline --end", "swarmstep_request_", |request| {
+        run.succeed(&format!("sign {request} --dir office --yes"));
+        String::new()
+    });
+    interrupted.assert_refused("approval");
+    run.attempt("amend --dir office --lr -1 --yes").assert_refused("NOT CONFIRMED");
+    assert!(run.succeed("amend --dir office --end --yes").contains("Confirmed by a quorum"));
+    assert!(run.succeed("amend --dir office").contains("and is ended"));
+    run.attempt("amend --dir office --end --yes").assert_refused("has those settings already");
 }

@@ -5,7 +5,10 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use swarmstep_node::disk::{identity, read_votes, state_files, update_files};
-use swarmstep_protocol::Seal;
+use swarmstep_node::rendezvous::Dht;
+use swarmstep_node::visit::{FetchError, Visit};
+use swarmstep_protocol::{Seal, VisitError, Wish};
+use swarmstep_tensor::weights::Slots;
 
 use crate::program::{Program, eventually};
 use crate::run::{Helper, Run};
@@ -251,4 +254,14 @@ fn where_no_peer_answers_export_does_not_advise_asking_one_for_the_newest_state(
     drop((helpers, trainer));
     let said = run.succeed("export model.safetensors --dir ada");
     assert!(said.contains("No peer has answered") && !said.contains("--newest takes"), "{said}");
+}
+
+#[test]
+fn a_run_of_one_peer_says_that_saving_takes_three() {
+    let (run, mut first) = Run::begin("");
+    first.program.says("In step with the swarm");
+    let visit = Visit::begin(&run.path("first"), None, &[], Dht::Off, drop).unwrap();
+    let error = visit.fetch(Wish::Saved, Slots::Without).err().unwrap();
+    assert!(matches!(error, FetchError::Visit(VisitError::TooFewPeers { peers: 1, .. })), "{error}");
+    run.attempt("export model.safetensors --dir first").assert_refused("start more peers, or take the newest");
 }

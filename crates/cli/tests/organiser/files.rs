@@ -6,6 +6,7 @@ use std::process::Command;
 use nix::sys::signal::Signal;
 use swarmstep_node::disk::state_files;
 
+use crate::backups::shell;
 use crate::program::{Program, eventually};
 use crate::run::{RECIPE, Run};
 use crate::trainer::Training;
@@ -125,4 +126,26 @@ fn status_finds_a_peer_that_could_not_write_down_its_port_at_its_start() {
     eventually("the peer to be found", || {
         is_found(run.attempt("status --json --dir office/first-peer").said).then_some(())
     });
+}
+
+#[test]
+fn status_of_a_copy_does_not_show_the_peer_that_runs_in_the_original() {
+    let (run, mut first) = Run::begin("");
+    let is_running = |folder: &str| {
+        let said = run.attempt(&format!("status --json --dir {folder}")).said;
+        said.contains("\"phase\"") && !said.contains("\"stopped\"")
+    };
+    first.program.says("In step with the swarm");
+    // Files may vanish under `cp`, which is of no matter here.
+    shell(&run, "cp -a first copy; cp -al first linked; test -s copy/status.port -a -s linked/status.port");
+    assert_eq!(["first", "copy", "linked"].map(is_running), [true, false, false]);
+}
+
+#[test]
+fn join_ends_though_it_cannot_clear_its_port_from_a_disk_that_hangs() {
+    let (run, mut first) = Run::begin("");
+    // To open a pipe that has no writer takes for ever.
+    shell(&run, "rm first/status.port && mkfifo first/status.port");
+    first.program.signal(Signal::SIGTERM);
+    assert!(first.program.ends().success());
 }

@@ -9,6 +9,7 @@ use nix::sys::signal::Signal;
 use swarmstep_node::audit::Audit;
 use swarmstep_node::disk::state_files;
 use swarmstep_node::office::Office;
+use swarmstep_node::rendezvous::Dht;
 use swarmstep_node::trust::{Organiser, Request, Subject};
 use swarmstep_node::visit::Visit;
 use swarmstep_protocol::{Anchor, AnchorBody, Delivery, Epoch, PastFloor, Wish};
@@ -53,9 +54,16 @@ pub fn answering(run: &Run, line: &str, prompt: &str, mut answer: impl FnMut(&st
     Outcome { succeeded: output.status.success(), said: said + &String::from_utf8(output.stderr).unwrap() }
 }
 
+/// Runs a command with --offline, and has each of its requests signed.
+pub fn with_offline_key(run: &Run, line: &str) -> Outcome {
+    answering(run, line, "swarmstep_request_", |request| {
+        run.succeed(&format!("sign {request} --dir office --yes")).lines().last().unwrap().into()
+    })
+}
+
 /// A visit from a peer's folder, and its request for an order.
 fn request(run: &Run, folder: &str, wish: Wish) -> (Visit, Request) {
-    let mut visit = Visit::begin(&run.path(folder), None, &[], drop).unwrap();
+    let mut visit = Visit::begin(&run.path(folder), None, &[], Dht::Off, drop).unwrap();
     visit.verify(wish);
     let draft = visit.draft().unwrap().unwrap();
     (visit, Request { basis: draft.basis, subject: Subject::Order(draft.order.into()) })
@@ -268,7 +276,7 @@ fn peers_take_no_order_that_is_forged_or_older_than_one_that_they_have() {
     let floor = run.anchor("first").floor;
     // The peers have missed the last order, so this takes another.
     run.succeed("recover --dir office --yes --force");
-    let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
+    let mut visit = Visit::begin(&run.path("ada"), None, &[], Dht::Off, drop).unwrap();
     assert_eq!(visit.deliver(stale, patience).unwrap(), Delivery::Outranked);
     save_beyond(run, trainer, floor.rank.closed, &["first", "ada", "ben"]);
     assert!(trainer.seals().iter().all(|seal| seal.eras.rollback == 0));
@@ -377,7 +385,7 @@ fn what_is_saved_while_a_forced_recovery_is_on_its_way_stays_in_exports_and_on_d
     run.succeed("export model.safetensors --dir first");
     // The rest are no quorum, so no anchor follows the order.
     drop(ben);
-    let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
+    let mut visit = Visit::begin(&run.path("ada"), None, &[], Dht::Off, drop).unwrap();
     drop(trainer);
     visit.deliver(order, Duration::from_secs(10)).unwrap();
     drop(visit);
@@ -607,16 +615,26 @@ fn voters_who_wait_for_a_lost_checkpoint_copy_the_one_that_a_rollback_goes_to() 
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 280")]
-fn an_offline_order_keeps_its_spare_copy_outside_the_holders_folder() {
-    let (run, helpers, trainer, _) = swarm("");
+fn a_forced_rollback_keeps_its_spare_copy_outside_the_only_holders_folder() {
+    let (run, helpers, trainer, steps) = swarm("");
     helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
     drop((helpers, trainer));
-    let _ada = run.start("ada", "");
-    let rollback = format!("rollback --to {} --dir ada --offline --force", run.anchor("ada").floor.rank.epoch);
-    let outcome = answering(&run, &rollback, "swarmstep_request_", |line| {
-        Office::open(&run.path("office")).unwrap().approve(&line.parse().unwrap(), None).unwrap().to_string()
-    });
+    // As in the guide, where the first peer may stay in the organiser's folder.
+    fs::rename(run.path("ada"), run.path("office/first-peer")).unwrap();
+    let holder = run.start("office/first-peer", "");
+    name_in_office(&run, &holder);
+    let rollback = format!("rollback --to {} --force", run.anchor("office/first-peer").floor.rank.epoch);
+    run.attempt(&format!("{rollback} --dir office --yes")).assert_refused("--spare FOLDER");
+    let offline = format!("{rollback} --dir office/first-peer --offline");
+    run.attempt(&offline).assert_refused("--spare FOLDER");
+    run.attempt(&format!("{offline} --spare office/first-peer/spare")).assert_refused("is inside");
+    run.attempt(&format!("{offline} --spare run.toml")).assert_refused("cannot keep a copy");
+    assert_eq!(run.anchor("office/first-peer").id.era, 0);
+    let outcome = with_offline_key(&run, &format!("{offline} --spare stick"));
     assert!(outcome.succeeded, "{}", outcome.said);
-    assert!(!run.path("ada/spare-states").exists(), "known issue LOST 280: one disk has both copies");
+    drop(holder);
+
+    shell(&run, "rm office/first-peer/states/* && cp stick/* office/first-peer/states");
+    run.succeed("export model.safetensors --dir office/first-peer --offline");
+    assert_eq!(run.exported_steps(), steps);
 }

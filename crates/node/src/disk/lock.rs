@@ -46,6 +46,28 @@ fn lock_folder(path: &Path) -> Result<Option<Locked>, FolderError> {
     }
 }
 
+/// Whether no peer runs in this very folder. It holds a free lock for a moment, so a peer that starts just then is refused.
+pub fn is_idle(folder: &Path) -> bool {
+    let is_held = |file| matches!(Locked(file).0.try_lock_shared(), Err(TryLockError::WouldBlock));
+    let has_file = match File::open(folder.join(LOCK_FILE)) {
+        Ok(file) => !is_linked_into(&file, folder) && is_held(file),
+        Err(error) => error.kind() != std::io::ErrorKind::NotFound,
+    };
+    !has_file && !File::open(folder).is_ok_and(is_held)
+}
+
+/// A copy by hard links shares the lock file with its original, and is younger than that file.
+#[cfg(unix)]
+fn is_linked_into(file: &File, folder: &Path) -> bool {
+    let (Ok(file), Ok(folder)) = (file.metadata(), folder.metadata()) else { return false };
+    std::os::unix::fs::MetadataExt::nlink(&file) > 1 && file.created().ok() < folder.created().ok()
+}
+
+#[cfg(not(unix))]
+fn is_linked_into(_: &File, _: &Path) -> bool {
+    false
+}
+
 impl Lock {
     /// A peer writes by path. So if its folder has been replaced, it locks the new one, and fails while another peer has that.
     pub(crate) fn renew(&self) -> Result<(), FolderError> {

@@ -68,6 +68,7 @@ pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub(crate) use journal_check::JournalCheck;
 pub(crate) use lock::Lock;
+pub use lock::is_idle;
 pub use mark::MARK_FILES;
 pub use old_folder::{OldFolderError, OldState, read_old_folder};
 pub(crate) use original::{Certainty, ORIGINAL_FILE};

@@ -81,6 +81,8 @@ pub struct StateCopy {
     pub run_epoch: Epoch,
     /// The first anchor of the log: the organiser's last order, or else the charter's.
     pub first: Anchor,
+    /// The newest.
+    pub last: Anchor,
 }
 
 /// Why a visitor leaves with nothing.

@@ -109,7 +109,9 @@ impl Lender {
                     say(cx, from, Visit::Head(round.head.unchecked(), cx.anchors.amendments().clone()));
                 }
             }
+            Visit::AskAmendments => say(cx, from, Visit::Amendments(cx.anchors.amendments().clone())),
             Visit::Catalogue(_)
+            | Visit::Amendments(_)
             | Visit::Head(..)
             | Visit::Loan(_)
             | Visit::Recalled(_)

@@ -17,10 +17,13 @@ use crate::wire::note::Refusal;
 
 /// Seals are large, so one peer is asked at a time, and given this long.
 const HEAD_PATIENCE: Duration = ms(2000);
+/// The first [`VERSION`](crate::VERSION) that knows [`Visit::AskAmendments`]. Older peers show theirs only with a head.
+const ASKING_VERSION: u32 = 3002;
 
 #[derive(Default)]
 pub(super) struct Amending {
     wants_head: bool,
+    wants_all: bool,
     asked_at: Option<Time>,
     /// The heads that have been asked for and have not come, oldest first.
     asked: Vec<Hash>,
@@ -28,6 +31,10 @@ pub(super) struct Amending {
     /// The longest list that it has been shown, of those that include the head's.
     newest: Amendments,
     delivering: Amendments,
+    /// The longest list that it has been shown, with a head or without.
+    longest: Amendments,
+    /// The most that any peer has said that it has.
+    most_said: usize,
 }
 
 /// Where a run stands, for one who would amend it.
@@ -54,6 +61,15 @@ impl Visitor {
     pub fn forget_head(&mut self) {
         self.amending.head = None;
         self.survey.hurry();
+    }
+
+    /// The longest list of amendments that the peers have shown, and the length of the longest that one says that it has.
+    /// The first call begins to ask.
+    pub fn amendments_shown(&mut self) -> (&Amendments, usize) {
+        if !std::mem::replace(&mut self.amending.wants_all, true) {
+            self.survey.hurry();
+        }
+        (&self.amending.longest, self.amending.most_said)
     }
 
     /// Begins to hand signed amendments to every peer in reach that lacks them.
@@ -87,8 +103,10 @@ impl Visitor {
         let (amending, anchor, now) = (&mut self.amending, self.survey.anchors.newest(), self.survey.now);
         let lacks_ours = theirs.amendments < amending.delivering.list().len();
         let (head, round) = (anchor.head.seal, anchor.round);
-        if amending.wants_head
-            && theirs.is_fresh
+        amending.most_said = amending.most_said.max(theirs.amendments);
+        let has_more = amending.wants_all && theirs.amendments > amending.longest.list().len();
+        let can_be_asked = theirs.version >= ASKING_VERSION;
+        if (amending.wants_head && theirs.is_fresh || has_more && !can_be_asked)
             && theirs.anchor == anchor.id
             && amending.head.as_ref().is_none_or(|known| known.hash() != head)
             && amending.asked_at.is_none_or(|at| now - at >= HEAD_PATIENCE)
@@ -98,17 +116,28 @@ impl Visitor {
             amending.asked.push(head);
             self.survey.say(peer, Visit::AskHead(round));
         }
+        if has_more && can_be_asked {
+            self.survey.say(peer, Visit::AskAmendments);
+        }
         if lacks_ours {
             self.survey.send(peer, Message::amendments(self.amending.delivering.clone()));
         }
     }
 
+    pub(super) fn on_amendments(&mut self, theirs: &Amendments) -> Result<(), Refusal> {
+        theirs.check(&self.charter, self.survey.anchors.organiser(), &*self.survey.verifier)?;
+        if theirs.list().len() > self.amending.longest.list().len() {
+            self.amending.longest = theirs.clone();
+        }
+        Ok(())
+    }
+
     pub(super) fn on_head(&mut self, seal: UncheckedSeal, known: Amendments) -> Result<(), Refusal> {
+        self.on_amendments(&known)?;
         let (amending, organiser, verifier) =
             (&mut self.amending, self.survey.anchors.organiser(), &*self.survey.verifier);
         let Some(at) = amending.asked.iter().position(|&head| head == seal.proposal.hash()) else { return Ok(()) };
         let seal = seal.check(&self.charter, organiser, verifier)?;
-        known.check(&self.charter, organiser, verifier)?;
         let shown = [std::mem::take(&mut amending.newest), known];
         let longer = |best: Amendments, other: Amendments| if other.includes(&best) { other } else { best };
         amending.newest = shown.into_iter().fold(seal.course().amendments().clone(), longer);

@@ -220,6 +220,7 @@ impl Visitor {
             has_answer: self.survey.has_answer(),
             run_epoch: self.survey.run_epoch().max(seal.epoch),
             first: self.survey.anchors.first_anchor().clone(),
+            last: self.survey.anchors.anchor().clone(),
             seal,
             chunks,
         }
@@ -251,9 +252,14 @@ impl Visitor {
                     ours.for_each(|ours| ours.keep_lenders(|lender| lender != from));
                 }
                 Visit::Head(seal, amendments) => self.on_head(seal, amendments)?,
+                Visit::Amendments(amendments) => self.on_amendments(&amendments)?,
                 Visit::Reserved(answer) => self.on_reserved(from, answer),
-                Visit::Inquire { .. } | Visit::AskHead(_) | Visit::Borrow(_) | Visit::Order(..) | Visit::Reserve(_) => {
-                }
+                Visit::Inquire { .. }
+                | Visit::AskHead(_)
+                | Visit::Borrow(_)
+                | Visit::Order(..)
+                | Visit::Reserve(_)
+                | Visit::AskAmendments => {}
             },
             _ => {}
         }

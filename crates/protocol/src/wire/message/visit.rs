@@ -45,6 +45,10 @@ pub enum Visit {
     Reserve(Box<Reserve>),
     /// How far that has got. It is sent again whenever it changes.
     Reserved(Reserved),
+    /// A visitor asks a peer of version 3002 or later for the newest amendments that it knows of. That needs no quorum.
+    AskAmendments,
+    /// Those.
+    Amendments(Amendments),
 }
 
 /// See [`Visit::Reserve`].
