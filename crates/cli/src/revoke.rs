@@ -23,6 +23,9 @@ use crate::{Failure, warrants};
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
 /// A line for --deliver has up to so many of the folder's other revocations, so that it takes no revoked peer's word.
 const CARRIED_REVOCATIONS: usize = 32;
+/// A folder that is a copy revokes so many of a name's next invitations too. The original may have given them after
+/// revocations that it never delivered, and then nothing shows that they exist.
+const UNSEEN_INVITATIONS: usize = 8;
 const IF_IT_VOTED: &str = "If this volunteer was a voter, revoke no other until `swarmstep status` shows that epochs are \
                            backed. If they stay unbacked, start the absent voters, or run `swarmstep recover`.";
 
@@ -85,11 +88,22 @@ impl Command {
                 }
             })
         };
+        let with_unseen = |mut notice: Notice| -> Result<Notice, Failure> {
+            if let Some(name) = &self.name
+                && !Office::open(&self.dir)?.knows_all_volunteers()?
+            {
+                for _ in 0..UNSEEN_INVITATIONS {
+                    notice = Notice { peers: notice.peers, ..sign(name)? };
+                }
+            }
+            Ok(notice)
+        };
         let mut notice = match (&self.name, &self.deliver) {
             (Some(name), _) => sign(name)?,
             (None, given) => text_or_file::<Notice>(given.as_deref().unwrap_or_default())?,
         };
         if self.offline {
+            notice = with_unseen(notice)?;
             let others = Office::open(&self.dir)?.revocations()?.into_iter().rev();
             let others = others.filter(|other| notice.revocations().all(|own| own != *other));
             let others = Vec::from_iter(others.take(CARRIED_REVOCATIONS.saturating_sub(notice.earlier.len())));
@@ -115,6 +129,7 @@ impl Command {
             notice = Notice { peers: notice.peers, ..sign(name)? };
             is_old = is_delivered(&notice, &revoked)?;
         }
+        let notice = with_unseen(notice)?;
         let outcomes = deliver(&notice, &revoked)?;
         for (place, outcome) in &outcomes {
             outcome.as_ref().err().inspect(|error| eprintln!("{place}: {error}"));

@@ -395,6 +395,18 @@ fn back_up(home: &Path) -> TempDir {
 }
 
 #[test]
+fn a_backup_revokes_invitations_that_followed_revocations_which_were_never_delivered() {
+    let (home, _peer) = run();
+    let backup = back_up(home.path());
+    let [cat, dan] = ["cat", "dan"].map(|name| forget_invitation(home.path(), name, &["--offline"]));
+    printed(swarmstep(backup.path(), &["revoke", "cat"]));
+    assert!(!is_welcome(&cat) && is_welcome(&dan));
+    let line = printed(swarmstep(backup.path(), &["revoke", "dan", "--offline"]));
+    printed(swarmstep(backup.path(), &["revoke", "--deliver", line.trim()]));
+    assert!(!is_welcome(&dan) && is_welcome(&printed(swarmstep(backup.path(), &["invite", "dan", "--vote"]))));
+}
+
+#[test]
 fn a_backup_revokes_a_volunteer_who_was_invited_after_it_was_made() {
     let (home, _peer) = run();
     let backup = back_up(home.path());
