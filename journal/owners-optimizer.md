@@ -16,7 +16,7 @@ matrix of GPT-2 off the chunks' borders, and the whole model is one shard.
 | Pad each matrix to whole chunks | Not built. It sends half a chunk more for each matrix, and Python, checkpoints and exports would all have to skip the padding |
 | Chunks of differing lengths | Not built. Everything that finds a value by dividing by the chunk's length would change |
 | **Matrices first, and a chunk length that divides them** | Each matrix is exactly one shard for GPT-2 and for Llamas of widths 896, 960 and 1024, with chunks of over 100,000 values |
-| **Failing that, cut at the chunk's end nearest to a matrix's** | Once a shard has 8 chunks. The rows that are cut off are orthogonalised by themselves. At 1001 × 2731 no shard is longer than two matrices. Its effect on the loss was not measured |
+| **Failing that, cut at the chunk's end nearest to a matrix's** | Once a shard has 8 chunks. The rows that are cut off are orthogonalised by themselves. At 1001 × 2731 no shard is longer than two matrices. It gave wrong steps, and [new runs do without it](bugs/wrong-138-muon-steps-halves-apart.md) |
 
 The first version of the cut would have given a row with 3 of its values in the shard the length of a whole row. Rows are now measured by the values that they have.
 

@@ -1,6 +1,6 @@
 # WRONG 301: with Muon, `clip_norm` counts the codec's noise
 
-**Open.** No fix has been tried.
+**Fixed.** Keepers take the noise out of the norm, from version 3002 on.
 
 ## How it showed
 
@@ -9,12 +9,22 @@ With two trainers, a mean gradient at 0.95 of `clip_norm` was multiplied by 0.91
 
 ## Cause
 
-Keepers measure the decoded mean, which has the noise in it (`crates/node/src/driver/optimizing.rs`).
+Keepers measured the decoded mean, which has the noise in it.
+
+## Fix
+
+A block's expected squared error follows from its scale and its gains. A group's owner adds that up over its parts, and writes it into half of its sum's seed, so no message changes.
+A keeper subtracts it, and the sum's own, from each shard's squared length (`Coded::noted_noise`).
+
+The contributions' norms would not have done: under `factored` only what the factors leave gets noise.
 
 ## Tests
 
-[Its script](../../outside/bugs/open/wrong_301_codecs_noise_is_clipped_with_the_gradient.py) is expected to fail.
+`the_codecs_noise_is_no_part_of_the_norm_that_is_clipped`, in `crates/protocol/src/tests/clipping.rs`, holds seven codecs to 3%. The test beside it shows the old arithmetic to be off by more than twice.
 
-## What is left
+## Cost, and what is left
 
-Subtract the noise that the formats' variances lead one to expect.
+The norm is an estimate, which is less exact where a few blocks have nearly all of a gradient.
+
+The `rot` codecs share one rotation, so trainers with the very same gradient have the same errors, of which only a part is taken out. With Muon and clipping, their groups' sums now each have a rotation of their own.
+Where every peer runs the optimizer, the norm still has their rounding noise, as the guide says.

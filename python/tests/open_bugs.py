@@ -20,8 +20,6 @@ EVIDENCE = {
     "lost-19": "the saved history now lacks epochs",
     "wrong-128": "the faulty and the sound trainer counted",
     "wrong-300": "2 of 5 trainers are faulty",
-    "wrong-138": "do not take Muon's step",
-    "wrong-301": "BUG",
     "wrong-140": "batches in no seal",
     "hang-303": "BUG",
     "hang-127": "130 s after the restart",
@@ -42,7 +40,7 @@ EVIDENCE = {
     "late-306": "MB",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
-ALWAYS_SHOWN = {"wrong-138", "hang-257", "late-100"}
+ALWAYS_SHOWN = {"hang-257", "late-100"}
 # These take many minutes, so they start first.
 SLOW = {"wrong-109"}
 

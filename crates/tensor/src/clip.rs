@@ -1,9 +1,9 @@
 //! Clipping an update by its global norm, as `torch.nn.utils.clip_grad_norm_` does, with the same bits on every machine.
 //!
 //! The norm is of the decoded update, and is put together from one number for each chunk. So the chunks can be read
-//! one at a time, on any threads or peers.
+//! one at a time, on any threads or peers. Owners, whose codecs are the coarsest, take the codec's noise out of it.
 
-use crate::{Chunk, Model, with_widest_vectors};
+use crate::{Chunk, Model, Shard, with_widest_vectors};
 
 /// PyTorch adds this to the norm.
 const EPSILON: f64 = 1e-6;
@@ -44,6 +44,12 @@ impl Model {
     /// The sum of the squares of the gradients in chunk `index` of a gradient or an update. Averaged buffers do not count.
     pub fn squared_norm(&self, index: u32, chunk: &Chunk) -> f64 {
         squared_length(&chunk.values()[..self.trained_len(index).min(chunk.len())])
+    }
+
+    /// The Euclidean length of a shard's `mean` gradient, without `noise`, which is its expected squared error.
+    pub fn shard_length(&self, shard: &Shard, mean: &[Chunk], noise: f64) -> f32 {
+        let squared: f64 = shard.chunks().zip(mean).map(|(index, chunk)| self.squared_norm(index, chunk)).sum();
+        (squared - noise.min(squared)).sqrt() as f32
     }
 
     /// A whole update, clipped to `max_norm` if there is one. A step from the owners stays as it is: they have clipped.

@@ -324,17 +324,35 @@ fn kernels_and_matrices_of_odd_sizes_make_short_shards_too() {
     let resnet = layered(&[("conv1.weight", &[64, 3, 7, 7]), ("fc.weight", &[1000, 512])], &layer, 8);
     assert_eq!(counts_by_role(&resnet), [17, 0, 0, 1, 8]);
     assert_eq!(longest_shard(&resnet), 512 * 512 * 9);
-    assert!(longest_shard(&llama(1001, 333, 2731)) < 2 * 1001 * 2731);
+    let layer = 2 * 1001 * 1001 + 2 * 333 * 1001 + 3 * 2731 * 1001;
+    assert!(longest_shard(&llama(1001, 333, 2731)) <= layer);
 }
 
 #[test]
-fn rows_that_are_cut_off_a_matrix_move_about_as_far_as_the_others() {
+fn equal_matrices_of_any_size_take_equal_steps() {
+    for shape in [[100, 100], [200, 200], [37, 401]] {
+        let (model, size) = (layered(&[], &[("w", &shape)], 24), shape[0] * shape[1]);
+        let mut run = Run::new(&model, Format::F32);
+        run.step(&noise(size, 1).repeat(24));
+        let weights = run.weights();
+        assert!(weights.chunks(size as usize).all(|matrix| matrix == &weights[..size as usize]), "{shape:?}");
+        assert!(longest_shard(&model) <= 8 << 14, "{shape:?}");
+    }
+}
+
+#[test]
+fn rows_that_an_older_run_cuts_off_a_matrix_move_about_as_far_as_the_others() {
     let model = layered(&[], &[("w", &[37, 101])], 12).with_chunk_len(256);
-    let mut run = Run::new(&model, Format::F32);
-    run.step(&noise(model.parameters(), 1));
-    let usual = rms(run.weights());
-    assert!(model.shards().len() >= 12);
-    assert!(run.weights().chunks(50).all(|some| (0.5..1.7).contains(&(rms(some.to_vec()) / usual))));
+    let (shards, mean) = (model.shards_cutting_matrices(), model.cut(&noise(model.parameters(), 1)));
+    let mut step = Vec::new();
+    for shard in &shards {
+        let own = shard.chunks().map(|index| mean[index as usize].clone()).collect();
+        let (chunks, _) = model.step_shard(shard, None, own, &StepOrder { format: Format::F32, ..ORDER }).unwrap();
+        step.extend(chunks.iter().flat_map(|chunk| chunk.decode().into_values()));
+    }
+    let usual = rms(step.clone());
+    assert!(shards.len() >= 12);
+    assert!(step.chunks(50).all(|some| (0.5..1.7).contains(&(rms(some.to_vec()) / usual))));
 }
 
 proptest! {

@@ -18,11 +18,19 @@ impl<'a> Keepers<'a> {
         stand_in.model().steps_at_owners().then(|| Self { stand_in, shards: shards() })
     }
 
-    /// Step `number`, given its mean gradient and the first chunk of each shard that started from zero.
-    pub fn step(&mut self, mean: &[Chunk], resets: &[u32], number: u64) -> Result<Vec<Coded>, StepError> {
+    /// Step `number`, given its mean gradient, each chunk's noise, and the first chunk of each shard that started from zero.
+    pub fn step(
+        &mut self,
+        mean: &[Chunk],
+        noise: &[f64],
+        resets: &[u32],
+        number: u64,
+    ) -> Result<Vec<Coded>, StepError> {
         let model = self.stand_in.model();
-        let squared_norm = |index: u32| model.squared_norm(index, &mean[index as usize]);
-        let lengths = self.shards.iter().map(|(shard, _)| shard.chunks().map(squared_norm).sum::<f64>().sqrt() as f32);
+        let lengths = self.shards.iter().map(|(shard, _)| {
+            let own = shard.chunks().start as usize..shard.chunks().end as usize;
+            model.shard_length(shard, &mean[own.clone()], noise[own].iter().sum())
+        });
         let clip = match self.stand_in.clip_norm {
             Some(most) => Clip::to_norm(most, [f64::from(joint_length(lengths)).powi(2)]),
             None => Clip::NONE,

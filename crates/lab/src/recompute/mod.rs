@@ -98,18 +98,18 @@ fn redo(
     for sealed in final_history(&history).ok_or(RecomputeError::BrokenChain)?.into_iter().take_while(|_| go_on()) {
         let Sealed { epoch, seal, .. } = *sealed;
         let mut update = sealed.is_step().then(|| past.update(sealed)).transpose()?;
-        if let Some(update) = &mut update {
+        if let Some((update, noise)) = &mut update {
             closed += 1;
             if let Some(keepers) = &mut keepers {
-                let step =
-                    keepers.step(&Vec::from_iter(update.iter().map(Coded::decode)), &resets.in_seal(sealed), closed);
+                let mean = Vec::from_iter(update.iter().map(Coded::decode));
+                let step = keepers.step(&mean, noise, &resets.in_seal(sealed), closed);
                 *update = step.map_err(|error| RecomputeError::Step { epoch, error })?;
             }
             let update = stand_in.model().clipped(update.iter().map(Coded::decode).collect(), stand_in.clip_norm);
             *state =
                 stand_in.model().step(state, &update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;
         }
-        let update = update.map(|update| Digest(Coded::root(&update)));
+        let update = update.map(|(update, _)| Digest(Coded::root(&update)));
         epochs.push(RecomputedEpoch { epoch, seal, update, state: Digest(Chunk::root(state)) });
         // Filed under the seal's word for it: if that is wrong, it is reported as a mismatch and the work goes on.
         past.networks.extend(sealed.resulting_state().map(|root| (root, Network::of_state(state))));
@@ -136,7 +136,8 @@ struct Past<'a> {
 
 impl Past<'_> {
     /// Encodes, sums within each group, then across the groups, and divides by the weight: the swarm's order of operations.
-    fn update(&self, sealed: &Sealed) -> Result<Vec<Coded>, RecomputeError> {
+    /// It also gives the noise that keepers take out of each chunk's squared norm.
+    fn update(&self, sealed: &Sealed) -> Result<(Vec<Coded>, Vec<f64>), RecomputeError> {
         let epoch = sealed.epoch;
         if sealed.groups.is_empty() || sealed.groups.iter().any(Vec::is_empty) {
             return Err(RecomputeError::NoGroups { epoch });
@@ -157,6 +158,9 @@ impl Past<'_> {
             groups.push(group);
         }
         let codec = self.stand_in.codec();
+        let format = codec.format(Stage::GroupSum);
+        let notes_noise =
+            self.stand_in.model().steps_at_owners() && self.stand_in.clip_norm.is_some() && format.rotates();
         let next_chunk = |index| {
             let starts = self.stand_in.model().row_starts(index);
             let group_sums = groups.iter_mut().map(|group| {
@@ -164,11 +168,16 @@ impl Past<'_> {
                     .iter_mut()
                     .filter_map(|(encoding, chunks)| Some(encoding.encode(codec, index, &chunks.next()?, &starts)))
                     .collect();
-                codec.sum(&parts, &starts, None, Stage::GroupSum)
+                match notes_noise {
+                    true => Coded::sum_noting_noise(format, &parts, &starts),
+                    false => codec.sum(&parts, &starts, None, Stage::GroupSum),
+                }
             });
             // Keepers step the mean as it is.
             let codec = if self.stand_in.model().steps_at_owners() { Codec::F32 } else { codec };
-            codec.sum(&group_sums.collect::<Vec<_>>(), &starts, Some(total.weight().divisor()), Stage::Update)
+            let (group_sums, divisor) = (Vec::from_iter(group_sums), total.weight().divisor());
+            let noise: f64 = group_sums.iter().filter(|_| notes_noise).map(Coded::noted_noise).sum();
+            (codec.sum(&group_sums, &starts, Some(divisor), Stage::Update), noise / f64::from(divisor).powi(2))
         };
         Ok((0..self.stand_in.model().gradient_chunks()).map(next_chunk).collect())
     }

@@ -23,7 +23,7 @@ impl<'a> Mean<'a> {
     pub fn of(charter: &'a Charter, parts: &ShardParts) -> Result<Self, Breach> {
         let format = charter.codec.format(Stage::Update);
         let sums = parts.columns.iter().map(|column| symbol::sum(column, Some(parts.divisor), format));
-        let (chunks, shards) = (Vec::from_iter(sums.flatten()), charter.model.shards());
+        let (chunks, shards) = (Vec::from_iter(sums.flatten()), charter.shards());
         let shard = parts.shard as usize;
         if !chunks.iter().map(|chunk| Symbol::of(chunk).index).eq(shards[shard].chunks()) {
             return Err(Breach::Misplaced(shards[shard].chunks().start as usize));

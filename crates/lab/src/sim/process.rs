@@ -170,7 +170,7 @@ impl Process {
                 let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
                 (sums, costs::sum(charter, &columns, format))
             }
-            Work::Measure(parts) => {
+            Work::Measure { parts, .. } => {
                 let mean = Mean::of(charter, &parts)?;
                 length = Some(mean.length());
                 (Some(Vec::new()), mean.summing)

@@ -103,7 +103,9 @@ impl Driver {
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage, charter });
             }
-            Work::Measure(parts) => self.shard_jobs.push(Job { id: job, parts: parts.into(), goal: Goal::Length }),
+            Work::Measure { parts, less_noise } => {
+                self.shard_jobs.push(Job { id: job, parts: parts.into(), goal: Goal::Length { less_noise } })
+            }
             Work::Optimize { parts, state, parent, clip } => {
                 let goal =
                     Goal::Step { state, number: parent.closed + 1, clip, charter: parent.next_charter(&self.charter) };

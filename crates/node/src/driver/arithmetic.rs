@@ -56,7 +56,7 @@ pub(super) fn spawn(
     counters: Arc<Counters>,
     reports: &Reports,
 ) -> io::Result<Worker<Task>> {
-    let shards = if charter.model.steps_at_owners() { charter.model.shards() } else { Vec::new() };
+    let shards = charter.shards();
     let pool = charter.model.steps_at_owners().then(|| Pool::start(&charter.model)).transpose()?;
     Worker::spawn("arithmetic", reports, move |task: Task, reports| {
         timed(task.summary(&shards), || match task {
@@ -67,9 +67,7 @@ pub(super) fn spawn(
                     let even = parts
                         .first()
                         .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
-                    let starts = charter.model.row_starts(index);
-                    let sum =
-                        || measured(charter.codec_of(index).sum(&parts, &starts, divisor.map(Weight::divisor), stage));
+                    let sum = || measured(charter.sum(index, &parts, divisor, stage));
                     even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
                 });
                 match sums.into_iter().collect::<Result<_, _>>() {
@@ -100,7 +98,7 @@ fn work_on_shard(
     reports: &Reports,
 ) {
     let result = match goal {
-        Goal::Length => parts.measure(&charter.model, shard, counters).map(|length| {
+        Goal::Length { less_noise } => parts.measure(&charter.model, shard, less_noise, counters).map(|length| {
             reports.send(Ok(Event::Measured { job, length }));
             Vec::new()
         }),

@@ -25,7 +25,7 @@ pub(super) struct Job {
 }
 
 pub(super) enum Goal {
-    Length,
+    Length { less_noise: bool },
     Step { state: Option<Payload>, number: u64, clip: Clip, charter: Arc<Charter> },
 }
 
@@ -83,9 +83,17 @@ impl Pool {
 /// These are for a [`Pool`]'s threads.
 impl Parts {
     /// The Euclidean length of the shard's mean gradient.
-    pub(super) fn measure(self, model: &Model, shard: &Shard, counters: &Counters) -> Result<f32, Error> {
-        let mean = self.mean(model, shard, counters)?;
-        Ok(shard.chunks().zip(&mean).map(|(index, chunk)| model.squared_norm(index, chunk)).sum::<f64>().sqrt() as f32)
+    pub(super) fn measure(
+        self,
+        model: &Model,
+        shard: &Shard,
+        less_noise: bool,
+        counters: &Counters,
+    ) -> Result<f32, Error> {
+        let divisor = f64::from(self.divisor.divisor());
+        let (mean, noise) =
+            self.mean(model, shard, counters, |part| if less_noise { part.noted_noise() } else { 0.0 })?;
+        Ok(model.shard_length(shard, &mean, noise.iter().map(|it| it / divisor.powi(2)).sum()))
     }
 
     /// The shard's chunks of the step, and then its next state.
@@ -97,19 +105,28 @@ impl Parts {
         order: &StepOrder,
         counters: &Counters,
     ) -> Result<Vec<Payload>, Error> {
-        let (mean, state) = (self.mean(model, shard, counters)?, state.as_ref().map(|it| &it.contents::<Kept>().0));
+        let (mean, _) = self.mean(model, shard, counters, |_| 0.0)?;
+        let state = state.as_ref().map(|it| &it.contents::<Kept>().0);
         let (step, next) = counters.charge(Labour::Step, || model.step_shard(shard, state, mean, order))?;
         Ok(step.into_iter().map(measured).chain([Payload::new(Kept(next))]).collect())
     }
 
-    fn mean(self, model: &Model, shard: &Shard, counters: &Counters) -> Result<Vec<Chunk>, Error> {
+    /// For each chunk, the mean, and the sum of its parts' `noise`.
+    fn mean(
+        self,
+        model: &Model,
+        shard: &Shard,
+        counters: &Counters,
+        noise: impl Fn(&Coded) -> f64 + Sync,
+    ) -> Result<(Vec<Chunk>, Vec<f64>), Error> {
         let means = self.columns.into_par_iter().enumerate().map(|(at, pages)| {
             let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
             let len = model.gradient_chunk_len(shard.chunks().start + at as u32);
             if parts.is_empty() || parts.iter().any(|part| part.value_count() != len) {
                 return Err(StepError::UpdateLayout.into());
             }
-            Ok(counters.charge(Labour::Sum, || Coded::total(&parts, Some(self.divisor.divisor()))))
+            let mean = counters.charge(Labour::Sum, || Coded::total(&parts, Some(self.divisor.divisor())));
+            Ok((mean, parts.iter().map(&noise).sum::<f64>()))
         });
         means.collect()
     }

@@ -112,7 +112,8 @@ impl Keeper {
         let mut clip = Clip::NONE;
         if let Some(max_norm) = cx.charter.clauses.clip_norm {
             for &shard in shards.iter().filter(|shard| !attempt.lengths.contains_key(shard)) {
-                self.jobs.insert(cx.run(Work::Measure(parts(cx, shard)?)), shard);
+                let work = Work::Measure { parts: parts(cx, shard)?, less_noise: cx.charter.notes_noise() };
+                self.jobs.insert(cx.run(work), shard);
             }
             clip = Clip::to_norm(max_norm, [f64::from(norm.filter(|_| self.jobs.is_empty())?).powi(2)]);
             if std::mem::replace(&mut attempt.norm, norm) != norm {

@@ -104,7 +104,7 @@ impl Context {
     pub fn new(start: &Start, now: Time) -> Self {
         Self {
             charter: start.charter.clone(),
-            shards: if start.charter.model.steps_at_owners() { start.charter.model.shards().into() } else { [].into() },
+            shards: start.charter.shards().into(),
             one_state: start.one_state,
             me: Contact { id: start.id, address: None },
             signer: start.signer.clone(),
@@ -330,7 +330,7 @@ impl Context {
     pub fn run(&mut self, work: Work) -> JobId {
         self.jobs += 1;
         match work {
-            Work::Sum { .. } | Work::Measure(_) | Work::Optimize { .. } => {
+            Work::Sum { .. } | Work::Measure { .. } | Work::Optimize { .. } => {
                 _ = self.sums.running.insert(JobId(self.jobs), self.now)
             }
             Work::Step { .. } | Work::Rehearse { .. } => _ = self.steps.running.insert(JobId(self.jobs), self.now),

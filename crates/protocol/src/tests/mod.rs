@@ -4,6 +4,7 @@ mod addresses;
 mod amendments;
 mod ancestry;
 mod bitmap;
+mod clipping;
 mod contribution;
 mod formats;
 mod hubs;

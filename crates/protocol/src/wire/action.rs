@@ -133,7 +133,12 @@ pub enum Work {
         charter: Arc<Charter>,
     },
     /// Raises [`Measured`](crate::Event::Measured) for a shard's mean gradient. Gives nothing.
-    Measure(ShardParts),
+    Measure {
+        /// What the mean is of.
+        parts: ShardParts,
+        /// Whether the parts [note their noise](Charter::notes_noise), which is then no part of the length.
+        less_noise: bool,
+    },
     /// Runs the optimizer on a shard's mean gradient. Gives its chunks of the update, and then its next state.
     Optimize {
         /// What the mean is of.

@@ -135,19 +135,45 @@ impl Coded {
         if parts.len() == 1 && divide_by.is_none() && first.format() == format {
             return first.clone();
         }
-        // A fresh rotation, since the parts' errors depend on theirs. Groups whose contributions share a seed arrive
-        // at the same one, however many they are.
-        let seed = match first.term() {
-            Term::Plain(_) => first.hash().prefix(),
-            Term::Packed(packed) => draw(!packed.seed, to as u64),
-        };
         Self::pack(
             Total::new(parts.iter().map(Self::term), value_count, divide_by),
             format,
             Fit::Unbiased,
             row_starts,
-            seed,
+            first.seed_for_sum(to),
         )
+    }
+
+    /// A sum needs a fresh rotation, since the parts' errors depend on theirs. Groups whose contributions share a seed
+    /// arrive at the same one, however many they are.
+    fn seed_for_sum(&self, to: Stage) -> u64 {
+        match self.term() {
+            Term::Plain(_) => self.hash().prefix(),
+            Term::Packed(packed) => draw(!packed.seed, to as u64),
+        }
+    }
+
+    /// A group's sum in a rotating `format`, which says how much noise its parts had. Any number will do for a seed, so
+    /// the lower half of its seed is the Euclidean length of that noise, as an `f32`.
+    ///
+    /// The parts' errors are taken to be independent. They are larger where parts share both a seed and their values.
+    pub fn sum_noting_noise(format: Format, parts: &[Self], row_starts: &[u32]) -> Self {
+        let total = Total::new(parts.iter().map(Self::term), Self::common_len(parts), None);
+        let noise = parts.iter().map(Self::own_noise).sum::<f64>().sqrt() as f32;
+        let seed = parts[0].seed_for_sum(Stage::GroupSum) << u32::BITS | u64::from(noise.to_bits());
+        Self::pack(total, format, Fit::Unbiased, row_starts, seed)
+    }
+
+    /// The expected squared error of a [sum that notes its noise](Self::sum_noting_noise), with that of its parts.
+    pub fn noted_noise(&self) -> f64 {
+        let Term::Packed(packed) = self.term() else { return 0.0 };
+        let of_parts = Some(f32::from_bits(packed.seed as u32)).filter(|length| length.is_finite());
+        self.own_noise() + f64::from(of_parts.unwrap_or(0.0)).powi(2)
+    }
+
+    fn own_noise(&self) -> f64 {
+        let Term::Packed(packed) = self.term() else { return 0.0 };
+        dispatch!(level(), simd => packed.noise(simd, self.value_count()))
     }
 
     /// Adds the parts and divides by `divide_by`, with no rounding but that of `f32`.

@@ -109,3 +109,10 @@ pub(super) fn length(bits: Bits, scale: Scale) -> f32 {
     let top_level = levels(bits.count()).last().expect("there are levels");
     scale.value() * top_level * (BLOCK_LEN as f32).sqrt()
 }
+
+/// The expected squared error of a block whose scale is 1.
+pub(super) fn noise(bits: Bits) -> f32 {
+    // The levels' mean squared error for a standard normal value.
+    let distortion = [0.3634, 0.1175, 0.03454, 0.009497][bits.count() - 1];
+    BLOCK_LEN as f32 * distortion * (1.0 - distortion)
+}

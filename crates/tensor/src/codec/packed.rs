@@ -109,6 +109,30 @@ impl<'a> Packed<'a> {
             .sum()
     }
 
+    /// The expected squared error of `value_count` values that were encoded without bias. It counts as 0 unless the format rotates.
+    #[inline(always)]
+    pub fn noise<S: Simd>(mut self, simd: S, value_count: usize) -> f64 {
+        let at_scale_one = match self.format {
+            Format::Rot(bits) => eden::noise(bits),
+            Format::OneOf(among) => one_of::energy(among) * self.format.added_variance() / self.format.discount(),
+            _ => return 0.0,
+        };
+        let mut total = 0.0;
+        for (index, scale) in self.scales.iter().enumerate() {
+            // A block's error is spread evenly, and its padding and gains take their shares away.
+            let len = BLOCK_LEN.min(value_count - index * BLOCK_LEN);
+            let mut kept = len as f32;
+            if let Some(gains) = self.gains.take(index) {
+                let mut ones = [0.0; BLOCK_LEN];
+                ones[..len].fill(1.0);
+                gains.apply(simd, &mut ones);
+                kept = block::energy(simd, &mut ones);
+            }
+            total += f64::from(Scale(u16::from_le_bytes(*scale)).value()).powi(2) * f64::from(kept);
+        }
+        total * f64::from(at_scale_one) / BLOCK_LEN as f64
+    }
+
     /// Adds the block as it is written: still rotated, if the format rotates.
     #[inline(always)]
     pub fn add_block<S: Simd>(&self, simd: S, index: usize, total: &mut Block) {

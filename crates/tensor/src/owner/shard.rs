@@ -1,22 +1,21 @@
 //! Shards: runs of a gradient's chunks that one owner can optimize alone.
 //!
 //! Muon ties a matrix together, so a shard ends where a matrix and a chunk end together.
-//! [`Model::in_shard_order`] makes that so for the matrices of usual models. Where sizes are odd and a shard grows
-//! long, it ends at the chunk's end that is nearest to a matrix's. The few rows that this cuts off are then stepped as
-//! a matrix of their own.
+//! [`Model::in_shard_order`] makes that so for the matrices of usual models. Where sizes are odd, a shard has
+//! several matrices.
 
 use std::cmp::Reverse;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::direction::Averages;
 use super::newton_schulz;
 use crate::{Feedback, Model, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
 
-/// A shard of this many chunks may end inside a matrix, which then parts with at most a sixteenth of that.
+/// A shard of several matrices is long from this many chunks on.
 const LONG_SHARD_CHUNKS: u64 = 8;
 /// Tensors that can be cut anywhere are cut into shards of about this share of the model.
 const SHARDS_IN_A_MODEL: u64 = 400;
-/// Chunks are whole blocks of the codes.
+/// Chunks are whole blocks of the codes, unless that makes shards long.
 const CHUNK_LEN_UNIT: usize = 256;
 /// Measured by `examples/shard_costs.rs`.
 const NANOSECONDS_PER_VALUE: u64 = 8;
@@ -106,8 +105,9 @@ impl Model {
             let odd: f64 = sizes.iter().filter(|&&size| is_odd(size, chunk_len)).map(|&size| size as f64).sum();
             (100.0 * odd / usual.parameters() as f64) as u8
         };
-        let lens = (usual.chunk_len() / 4..=usual.chunk_len()).step_by(CHUNK_LEN_UNIT);
-        let chunk_len = lens.min_by_key(|&len| (odd_percent(len), Reverse(len))).unwrap_or(usual.chunk_len());
+        let lens = usual.chunk_len() / 4..=usual.chunk_len();
+        let even = lens.clone().step_by(CHUNK_LEN_UNIT).min_by_key(|&len| (odd_percent(len), Reverse(len)));
+        let chunk_len = len_for_short_shards(&sizes, even.unwrap_or(usual.chunk_len()), lens);
         // Vectors come last, so that an embedding's rows begin where the codes' blocks do.
         tensors[..usual.trained().len()].sort_by_key(|tensor| match is_matrix(tensor) {
             true => u8::from(is_odd(tensor.parameters(), chunk_len)),
@@ -116,9 +116,19 @@ impl Model {
         Self::new(tensors, groups, schedule).with_chunk_len(chunk_len)
     }
 
-    /// Its shards, in order. Each chunk of a gradient is in one.
+    /// Its shards, in order. Each chunk of a gradient is in one, and so is each matrix of Muon's.
     pub fn shards(&self) -> Vec<Shard> {
-        let (chunk_len, cuts) = (self.chunk_len() as u64, self.shard_cuts());
+        self.shards_between(&self.shard_cuts(false))
+    }
+
+    /// The shards of a run that began before version 3002. A long one ends at the chunk's end that is nearest to a
+    /// matrix's, and the rows that this cuts off are stepped as a matrix of their own.
+    pub fn shards_cutting_matrices(&self) -> Vec<Shard> {
+        self.shards_between(&self.shard_cuts(true))
+    }
+
+    fn shards_between(&self, cuts: &[u64]) -> Vec<Shard> {
+        let chunk_len = self.chunk_len() as u64;
         let mut shards: Vec<Shard> =
             cuts.windows(2).map(|cut| Shard { chunks: cut[0] as u32..cut[1] as u32, pieces: Vec::new() }).collect();
         for (tensor, values) in self.trained_spans() {
@@ -145,13 +155,14 @@ impl Model {
     }
 
     /// The chunk at which each shard begins, and then the number of chunks.
-    fn shard_cuts(&self) -> Vec<u64> {
+    fn shard_cuts(&self, may_cut_matrices: bool) -> Vec<u64> {
         let (chunk_len, chunks) = (self.chunk_len() as u64, u64::from(self.gradient_chunks()));
         let mut cuts = vec![0];
         for (tensor, values) in self.trained_spans() {
             if matches!(self.groups()[tensor.group].optimizer, Optimizer::Muon(_)) {
                 let nearest = (values.end + chunk_len / 2) / chunk_len;
-                if values.end.is_multiple_of(chunk_len) || nearest >= cuts[cuts.len() - 1] + LONG_SHARD_CHUNKS {
+                let is_long = nearest >= cuts[cuts.len() - 1] + LONG_SHARD_CHUNKS;
+                if values.end.is_multiple_of(chunk_len) || may_cut_matrices && is_long {
                     cuts.push(nearest);
                 }
             } else {
@@ -171,4 +182,30 @@ impl Model {
             Some((tensor, *end - tensor.parameters()..*end))
         })
     }
+}
+
+/// The `preferred` length of chunks, unless matrices of these `sizes` then make a long shard, and one of `lens` a shorter.
+fn len_for_short_shards(sizes: &[u64], preferred: usize, lens: RangeInclusive<usize>) -> usize {
+    let short = sizes.iter().map(|size| size.saturating_mul(2)).fold(LONG_SHARD_CHUNKS * preferred as u64, u64::max);
+    let (mut best, mut shortest) = (preferred, u64::MAX);
+    for len in [preferred].into_iter().chain(lens.rev()) {
+        let longest = longest_odd_shard(sizes, len as u64);
+        if longest <= short {
+            return len;
+        }
+        if longest < shortest {
+            (best, shortest) = (len, longest);
+        }
+    }
+    best
+}
+
+/// The most values in one shard, of the matrices that are not whole chunks.
+fn longest_odd_shard(sizes: &[u64], chunk_len: u64) -> u64 {
+    let (mut longest, mut shard) = (0, 0u64);
+    for &size in sizes.iter().filter(|size| !size.is_multiple_of(chunk_len)) {
+        shard = if shard.is_multiple_of(chunk_len) { size } else { shard.saturating_add(size) };
+        longest = longest.max(shard);
+    }
+    longest
 }

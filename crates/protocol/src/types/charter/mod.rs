@@ -8,7 +8,7 @@ pub(crate) mod uploads;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
+use swarmstep_tensor::{Codec, Format, Hash, Model, Shard, Stage};
 
 pub use self::amendments::{Amended, Amendment, AmendmentError, Amendments, Change, Halt, MAX_AMENDMENTS};
 pub use self::clauses::Clauses;
@@ -178,6 +178,15 @@ impl Charter {
     pub(crate) fn fits(&self, stage: Stage, index: u32, chunk: &Payload) -> bool {
         chunk.format() == self.codec_of(index).format(stage)
             && chunk.value_count() == self.model.gradient_chunk_len(index)
+    }
+
+    /// The model's shards. There are none unless owners run the optimizer, and no upgrade changes them.
+    pub fn shards(&self) -> Vec<Shard> {
+        match self.model.steps_at_owners() {
+            true if self.original().speaks_3002() => self.model.shards(),
+            true => self.model.shards_cutting_matrices(),
+            false => Vec::new(),
+        }
     }
 
     /// The size of one whole group sum or update as it travels, or of the largest contribution.

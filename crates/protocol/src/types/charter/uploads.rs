@@ -1,10 +1,11 @@
-//! How a contribution is encoded: its format, its seed, and how much less a noisy one counts.
+//! How a contribution is encoded and summed: its format, its seed, and how much less a noisy one counts.
 
 use swarmstep_tensor::{Bits, Chunk, Codec, Coded, Format, Hash, Rest, Stage};
 
 use super::Charter;
 use crate::types::ids::Epoch;
 use crate::types::payload::Payload;
+use crate::types::weight::Weight;
 
 /// All that a contribution's bytes depend on, beside its values and the run's codec.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +32,23 @@ impl Encoding {
 }
 
 impl Charter {
+    /// Whether group sums say how much of the codec's noise is in them, so that keepers clip by the gradient's own norm.
+    pub fn notes_noise(&self) -> bool {
+        self.speaks_3002()
+            && self.model.steps_at_owners()
+            && self.clauses.clip_norm.is_some()
+            && self.codec.format(Stage::GroupSum).rotates()
+    }
+
+    /// Adds the parts of chunk `index`, divides by `divisor`, and encodes the result for the stage `to`.
+    pub fn sum(&self, index: u32, parts: &[Coded], divisor: Option<Weight>, to: Stage) -> Coded {
+        let (codec, row_starts) = (self.codec_of(index), self.model.row_starts(index));
+        match to == Stage::GroupSum && self.notes_noise() && codec.format(to).rotates() {
+            true => Coded::sum_noting_noise(codec.format(to), parts, &row_starts),
+            false => codec.sum(parts, &row_starts, divisor.map(Weight::divisor), to),
+        }
+    }
+
     /// The formats of which a contribution must name one, finest first. There are none if the codec leaves no choice.
     pub fn upload_formats(&self) -> impl Iterator<Item = Format> + Clone {
         let has_choice = matches!(self.codec, Codec::Fitted { .. });
