@@ -20,4 +20,6 @@ The key's folder cannot tell an order that nobody got from one that only absent 
 
 ## Cost, and what is left
 
-Until the organiser says so, `recover` on a timer still refuses.
+Until the organiser says so, `recover` on a timer still refuses. No safe rule can end that, since two runs look the same to the key's folder and to every peer in reach.
+In one the answer is never pasted. In the other it is pasted late, and reaches only the two voters who then go off. A warrant for the other three is right in the first run.
+In the second it gives the run two histories when those two come back. Anchors that are made after the signing prove nothing, since the waiting command takes the answer at any time.

@@ -55,3 +55,6 @@ A folder that [cannot tell that it is out of date](lost-16-restored-organiser-un
 **An order can [make a voter](hole-13-order-names-a-revoked-voter.md) of a volunteer whose revocation was signed, never delivered, and lost with the list.** A second tester of the operator's tools found it. Nothing has any trace of that revocation.
 The warning used to end with the folder's first order, and now comes with each until the folder is claimed: `a_folder_that_may_have_forgotten_a_revocation_says_so_with_every_order_until_it_is_claimed`. That is no fix.
 To refuse would make every order take `--force`, which also gives up saved checkpoints. Revoke such names again.
+
+No check can close these two cases of a backup. In each, the folder and all the peers in reach are bit for bit as they would be had the revocation never been signed, and in that run the command must do what it does.
+The first lets nobody in, and in the second `revoke` has never said "Revoked".

@@ -19,7 +19,7 @@ use swarmstep_protocol::{
 };
 
 use self::spare::Spare;
-use crate::amend::through_orders::Brought;
+use crate::amend::through_orders::{Brought, MAY_LACK_SOME};
 use crate::join::dht_for;
 use crate::meter::Meter;
 use crate::warrants::{self, Obstacle};
@@ -30,7 +30,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 const SLOW_LINK: BytesPerSecond = BytesPerSecond(3_000_000);
 
 const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS ARE GIVEN UP that came after it: no peer in reach has \
-    heard of the last order that this key signed. If that was ever delivered, wait for a peer that has it, or name one with --peer.";
+    heard of the last order that this key signed. If that was ever delivered, wait for a peer that has it, or name one with --peer. \
+    If its command stopped before the delivery, run `swarmstep sign --abandon`.";
 
 const MAY_UNDO_WARRANT: &str = "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: an earlier recovery has let voters go on \
     who are out of reach now. Wait for one of them, or name it with --peer.";
@@ -127,7 +128,7 @@ pub struct Sign {
     /// What `amend`, `recover` or `rollback` printed with --offline, given as text or in a file
     #[arg(required_unless_present = "abandon")]
     request: Option<String>,
-    /// Sign nothing, and note that the answer for the last order was never pasted, or that its command said that nothing was ordered
+    /// Sign nothing, and note that the last order was never delivered: its answer was not pasted, or its command stopped early
     #[arg(long, conflicts_with_all = ["request", "force"])]
     abandon: bool,
     /// The folder with the organiser's key
@@ -318,6 +319,9 @@ impl Sign {
         }
         if !knows_all_volunteers && request.voters().is_some() {
             eprintln!("{MAY_NAME_REVOKED}");
+        }
+        if !knows_all_volunteers && is_order {
+            eprintln!("  {MAY_LACK_SOME}");
         }
         if let Some(risk) = risk {
             let is_overruled = risk == Risk::MissedOrder && request.voters().is_none();
@@ -651,7 +655,8 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, risk: Option<Risk>) 
         println!("  The run had reached epoch {reached}. What was trained after epoch {epoch} is lost.");
     }
     println!(
-        "  Epoch numbers never fall, so the next to close will be above {reached}. Amendments that had begun by then stay in force."
+        "  Epoch numbers never fall, so the next to close will be above {reached}. Amendments that had begun by then stay in \
+         force, if these peers or the key's folder have them."
     );
     let next = names(visit, invited, order.voters.as_ref().map_or(&[][..], |voters| voters.list()));
     println!("  {} of the {voters} voters answered. The new voters: {next}.", voters - stakes.silent.len());

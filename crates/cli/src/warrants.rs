@@ -38,8 +38,8 @@ pub enum Obstacle {
     #[error("{}", match .0 {
         Risk::MissedAmendment => "the peers in reach have missed an amendment",
         Risk::MissedOrder =>
-            "no peer in reach has the last order that this key signed. Start one, or name it with --peer. If `swarmstep sign` \
-             signed it and it was never delivered, run `swarmstep sign --abandon`",
+            "no peer in reach has the last order that this key signed. Start one, or name it with --peer. If its answer \
+             was never pasted, or its command stopped before the delivery, run `swarmstep sign --abandon`",
         Risk::EarlierWarrant =>
             "an earlier recovery named only voters who are away now, but for one at most, and they may have saved more. Start \
              some of them",

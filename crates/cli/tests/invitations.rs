@@ -407,6 +407,27 @@ fn a_backup_revokes_invitations_that_followed_revocations_which_were_never_deliv
 }
 
 #[test]
+fn a_backups_revocation_that_is_delivered_later_is_called_done_only_if_it_ends_the_newest_invitation() {
+    let (home, _peer) = run();
+    let backup = back_up(home.path());
+    let [cat, dan] = [("cat", 2), ("dan", 11)].map(|(name, invitations)| {
+        for _ in 1..invitations {
+            printed(swarmstep(home.path(), &["invite", name]));
+            let line = printed(swarmstep(home.path(), &["revoke", name, "--offline"]));
+            printed(swarmstep(home.path(), &["revoke", "--deliver", line.trim()]));
+        }
+        complaint(swarmstep(backup.path(), &["revoke", name, "--peer", "127.0.0.1:1"]));
+        printed(swarmstep(home.path(), &["invite", name]))
+    });
+    let said = String::from_utf8(swarmstep(backup.path(), &["invite", "eve", "--vote"]).stderr).unwrap();
+    assert!(!is_welcome(&cat) && said.contains("A LATER INVITATION MAY STILL GET IN"), "{said}");
+    let pending = Office::open(backup.path()).unwrap().undelivered().unwrap();
+    assert!(!pending.is_empty() && pending.iter().all(|(name, _)| name.as_str() == "dan"));
+    printed(swarmstep(backup.path(), &["revoke", "dan"]));
+    assert!(!is_welcome(&dan));
+}
+
+#[test]
 fn a_backup_revokes_a_volunteer_who_was_invited_after_it_was_made() {
     let (home, _peer) = run();
     let backup = back_up(home.path());

@@ -247,7 +247,9 @@ fn take_back(run: &Forecast, soon: Epoch, named: &mut Vec<Amendment>) -> Vec<Ame
             let [meant, without] = [run.with(named), run.with(&withdrawn).with(&rest)].map(|it| it.settings_at(from));
             // An earlier halt is no reason to keep a resume, which would lift it.
             let is_resume = change == Change::Halt(None);
-            if !withdrawn.is_empty() && (is_resume || meant == without) {
+            // A command that is run twice must not take itself back.
+            let is_other = |it: Amendment| it.from == from && is_alike(it.change, change) && !named.contains(&it);
+            if run.pending().any(|(_, it)| is_other(it)) && !withdrawn.is_empty() && (is_resume || meant == without) {
                 added.extend(withdrawn);
                 *named = rest;
             }

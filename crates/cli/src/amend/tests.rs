@@ -122,6 +122,16 @@ fn what_is_taken_back_or_was_never_named_undoes_no_later_change() {
 }
 
 #[test]
+fn a_command_that_is_run_twice_does_not_take_itself_back() {
+    for pin in ["--lr 1 --from 8", "--lr 1 --warmup-epochs 0 --from 8"] {
+        let mut run = Run::after(3001, &[pin]);
+        assert!(run.refusal(pin).contains("has those settings already"));
+        run.amend_late("--lr 0.125", 0).unwrap();
+        assert_eq!(run.steps(6)[4..], [0.125, 1.0]);
+    }
+}
+
+#[test]
 fn a_value_that_is_named_for_an_epoch_returns_there_though_it_was_in_force_when_it_was_signed() {
     for version in [0, 3001] {
         let mut run = Run::after(version, &["--lr 1 --checkpoint-every 7 --from 6", "--lr 0.25 --from 4"]);

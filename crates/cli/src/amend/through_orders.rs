@@ -7,7 +7,7 @@ use swarmstep_protocol::{Amendment, Amendments, Epoch};
 
 use super::words;
 
-const MAY_LACK_SOME: &str = "AN AMENDMENT MAY BE LOST: the organiser's folder is a copy. If the key has signed one since, which these \
+pub const MAY_LACK_SOME: &str = "AN AMENDMENT MAY BE LOST: the organiser's folder is a copy. If the key has signed one since, which these \
     peers have missed too, give it again afterwards. `swarmstep amend` lists those that the run has.";
 
 /// What the key's folder adds to all that the peers know.

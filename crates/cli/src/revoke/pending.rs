@@ -1,12 +1,12 @@
 //! Delivers the revocations that the organiser's folder has signed, and that have reached no member.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Name, Notice, Place};
-use swarmstep_node::{Scouted, deliver, find_members};
+use swarmstep_node::{Scouted, deliver, find_members, is_delivered};
 
-use super::IF_IT_VOTED;
+use super::{IF_IT_VOTED, UNSEEN_INVITATIONS};
 use crate::join::dht_for;
 use crate::{Failure, names};
 
@@ -25,16 +25,44 @@ pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<(), Failure> 
         Scouted::Nobody => Vec::new(),
     };
     let notice = Notice { run: invitation.run(), revocation, earlier, peers };
-    if deliver(&notice, &office.revoked()?)?.iter().any(|(_, outcome)| outcome.is_ok()) {
-        office.note_delivered(notice.revocations())?;
+    let outrun = outrun_names(office, &notice)?;
+    if !deliver(&notice, &office.revoked()?)?.iter().any(|(_, outcome)| outcome.is_ok()) {
+        warn_of_undelivered(&whose);
+        return Ok(());
+    }
+    let done = &whose - &outrun;
+    office
+        .note_delivered(office.undelivered()?.into_iter().filter(|(name, _)| done.contains(name)).map(|(_, it)| it))?;
+    if !done.is_empty() {
         eprintln!(
             "A peer now has the revocation of {}, which was signed earlier. {IF_IT_VOTED}",
-            names::some_of(&whose)
+            names::some_of(&done)
         );
-    } else {
-        warn_of_undelivered(&whose);
+    }
+    if !outrun.is_empty() {
+        eprintln!(
+            "A LATER INVITATION MAY STILL GET IN: this folder is a copy, and the swarm may know of more for {}. Run `swarmstep \
+             revoke` again.",
+            names::some_of(&outrun)
+        );
     }
     Ok(())
+}
+
+/// The names that a copy of the folder has revoked, and whose last revocation is not known to be news to the notice's peers.
+/// Only `revoke` may sign the next: this could be an old revocation, after which the name was rightly invited again.
+fn outrun_names(office: &Office, notice: &Notice) -> Result<BTreeSet<Name>, Failure> {
+    let (mut pending, mut outrun) = (BTreeMap::<Name, Vec<_>>::new(), BTreeSet::new());
+    if !office.knows_all_volunteers()? {
+        office.undelivered()?.into_iter().for_each(|(name, it)| pending.entry(name).or_default().push(it));
+    }
+    for (name, signed) in pending.into_iter().filter(|(_, signed)| signed.len() > UNSEEN_INVITATIONS) {
+        let last = Notice { revocation: signed[signed.len() - 1], ..notice.clone() };
+        if is_delivered(&last, &office.revoked()?)? != Some(false) {
+            outrun.insert(name);
+        }
+    }
+    Ok(outrun)
 }
 
 pub fn warn_of_undelivered(whose: &BTreeSet<Name>) {

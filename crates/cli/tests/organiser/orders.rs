@@ -8,7 +8,7 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use swarmstep_node::audit::Audit;
 use swarmstep_node::disk::state_files;
-use swarmstep_node::office::Office;
+use swarmstep_node::office::{Office, Risk};
 use swarmstep_node::rendezvous::Dht;
 use swarmstep_node::trust::{Organiser, Request, Subject};
 use swarmstep_node::visit::Visit;
@@ -637,4 +637,20 @@ fn a_forced_rollback_keeps_its_spare_copy_outside_the_only_holders_folder() {
     shell(&run, "rm office/first-peer/states/* && cp stick/* office/first-peer/states");
     run.succeed("export model.safetensors --dir office/first-peer --offline");
     assert_eq!(run.exported_steps(), steps);
+}
+
+#[test]
+fn an_order_that_fails_or_is_interrupted_before_its_delivery_is_not_expected_of_the_peers() {
+    let (run, ..) = &swarm("");
+    let (_, request) = request(run, "ada", Wish::Best);
+    shell(run, "cp -r office backup && mkdir office/withheld-orders.unfinished");
+    let office = Office::open(&run.path("office")).unwrap();
+    assert!(office.approve_withheld(&request, None).is_err());
+    assert_eq!(office.risk(&request).unwrap(), None);
+
+    let backup = Office::open(&run.path("backup")).unwrap();
+    let approval = backup.approve_withheld(&request, Some(Risk::FolderIsCopy)).unwrap();
+    assert_eq!(backup.risk(&request).unwrap(), Some(Risk::FolderIsCopy));
+    backup.release(request.signed_order(&backup.charter().run(), &approval).unwrap().body.id.era).unwrap();
+    assert!(backup.knows_all_orders().unwrap() && backup.has_missed_order(&request.basis).unwrap());
 }

@@ -112,9 +112,7 @@ impl Office {
     /// As [`approve`](Self::approve), for an order that the caller delivers only after [`release`](Self::release). If it
     /// never gets that far, no peer is expected to have the order.
     pub fn approve_withheld(&self, request: &Request, accepted: Option<Risk>) -> Result<Approval, OfficeError> {
-        let approval = self.approve(request, accepted)?;
-        self.withhold_last_order()?;
-        Ok(approval)
+        self.sign(request, accepted, true)
     }
 
     /// Notes that the last order which is not yet withheld has not been delivered. False if there is none, or it is final.
@@ -127,7 +125,15 @@ impl Office {
     /// Notes that the order of this era is about to be delivered. Refuses if the key has signed another, or a warrant, since.
     pub fn release(&self, era: u64) -> Result<(), OfficeError> {
         (self.last_id()? == era).then_some(()).ok_or(OfficeError::SignedMeanwhile)?;
-        self.write_withheld(&(&self.withheld()? - &[era].into()))
+        let withheld = self.withheld()?;
+        // A write can fail after it has replaced the file.
+        self.write_withheld(&(&withheld - &[era].into())).inspect_err(|_| _ = self.write_withheld(&withheld))?;
+        if !self.knows_all_orders()? {
+            // If this fails the folder stays unsure, which is no reason to hold the order back.
+            let sure = Certainty { last_era: Some(era), ..self.certainty()? };
+            let _ = self.make_final(Some(era)).and_then(|()| Ok(sure.write(&self.folder)?));
+        }
+        Ok(())
     }
 
     fn final_era(&self) -> Result<Option<u64>, OfficeError> {
@@ -155,6 +161,10 @@ impl Office {
     /// Signs a request, unless its risk is greater than the one that the organiser has `accepted`. It is listed on the disk
     /// before the signature exists. An order supersedes all that is listed here, and all that the peers in reach have shown.
     pub fn approve(&self, request: &Request, accepted: Option<Risk>) -> Result<Approval, OfficeError> {
+        self.sign(request, accepted, false)
+    }
+
+    fn sign(&self, request: &Request, accepted: Option<Risk>, is_withheld: bool) -> Result<Approval, OfficeError> {
         self.check(request)?;
         if self.risk(request)? > accepted {
             return Err(OfficeError::SignedMeanwhile);
@@ -167,16 +177,21 @@ impl Office {
         let listed = BTreeSet::from_iter(eras.iter().copied().chain(warrants.iter().map(|warrant| warrant.id)));
         let highest = listed.last().max(request.basis.signed_ids.last()).copied().unwrap_or(0);
         let id = highest.checked_add(rand::random_range(1..=ID_SPREAD)).ok_or(OfficeError::NoIdLeft)?;
-        // A warrant supersedes nothing, so it leaves a copy as unsure as it was.
-        let is_sure = matches!(request.subject, Subject::Order(_)) || self.knows_all_orders()?;
+        // A warrant supersedes nothing, so it leaves a copy as unsure as it was. So does an order until it is released.
+        let is_sure = matches!(request.subject, Subject::Order(_)) && !is_withheld || self.knows_all_orders()?;
         let (name, lines): (_, String) = match &request.subject {
             Subject::Warrant(warrant) => {
                 warrants.push(Warranted::new(id, &request.basis, warrant));
                 (WARRANTS_FILE, warrants.iter().map(Warranted::line).collect())
             }
             _ => {
-                // A copy is sure of itself once it has signed an order, which is right only if the peers take that.
-                self.make_final((!self.knows_all_orders()?).then_some(id))?;
+                if is_withheld {
+                    // First, so that no failure leaves it listed as one that the peers should have.
+                    self.write_withheld(&(&self.withheld()? | &[id].into()))?;
+                } else {
+                    // A copy is sure of itself once it has signed an order, which is right only if the peers take that.
+                    self.make_final((!self.knows_all_orders()?).then_some(id))?;
+                }
                 eras.insert(id);
                 (ORDERS_FILE, eras.iter().map(|era| format!("{era}\n")).collect())
             }
