@@ -10,6 +10,7 @@ from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 from . import _core, norms, queues
 from .errors import ModelMismatchError
 from .inventory import Slot, real_view
+from .overwrites import Overwrites
 from .records import Run, Tensor, Values
 
 FACTOR = 2.0**-40
@@ -38,6 +39,7 @@ class AveragedBuffers:
         ends = [run.size, *(it.offset + it.size for it in run.averaged)]
         flags = {it.name: end for it, end in zip(run.averaged, ends, strict=False)}
         self._buffers = [_Buffer(tensor, slot, flags[tensor.name]) for tensor, slots in pairs for slot in slots]
+        self._listed = set(run.listed_buffers)
         self._largest = run.gradient_limit / FACTOR
         self._changed: dict[int, NDArray[np.float64]] = {}
         """What the batch has made of the buffers that it changed, by their offsets."""
@@ -108,8 +110,22 @@ class AveragedBuffers:
                     "writes there: have the organiser list it under `unshared_buffers`, so that each peer keeps its own"
                 )
 
+    def refuse_overwritten(self, samples: int) -> None:
+        for it in self._possible_queues():
+            # Values that are not sound are not pending.
+            if it.place.offset not in self._changed or it.pending is None:
+                continue
+            old = it.loaded()
+            new = it.pending if it.values().is_floating_point() else np.rint(it.pending - it.state()) + old
+            if it.overwrites.holds_samples(old, new, samples):
+                raise ModelMismatchError(
+                    f"batches overwrite the buffer {it.place.name} with unrelated values, such as samples or noise, "
+                    "whose mean is like none of them: have the organiser list it under `unshared_buffers`, so that "
+                    "each peer keeps its own, or under `averaged` if the mean is wanted"
+                )
+
     def _possible_queues(self) -> list["_Buffer"]:
-        return [it for it in self._outside_norms() if it.slot.kind != "parameter"]
+        return [it for it in self._outside_norms() if it.slot.kind != "parameter" and it.place.name not in self._listed]
 
     def _outside_norms(self) -> list["_Buffer"]:
         return [it for it in self._buffers if not isinstance(it.slot.owner, _NormBase)]
@@ -215,6 +231,7 @@ class _Buffer:
         self.pending: NDArray[np.float64] | None = None
         """The values after its last change here, until the state's have moved."""
         self.states_waited = 0
+        self.overwrites = Overwrites(place.shape)
         self._state = self._cast = torch.zeros(place.shape, dtype=torch.float32, device="cpu")
         # The tensor that is known to share its memory with nothing of the loop's, and that memory's address.
         self._own, self._address = slot.tensor, slot.tensor.data_ptr()

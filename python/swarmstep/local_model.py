@@ -150,6 +150,8 @@ class LocalModel:
                 "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",
                 stacklevel=5,
             )
+        if self._run.first_version >= 3002:
+            self._averaged.refuse_overwritten(samples)
         epochs = min(turn.tag - turn.epoch, 1 + self._run.staleness)
         return self._averaged.changes(1.0 / scale, samples, turn.target, epochs) if scale else Changes([], 1.0)
 

@@ -430,7 +430,7 @@ def _run(text: str) -> Run:
     facts = json.loads(text)
     for plane in ("tensors", "averaged", "fixed"):
         facts[plane] = tuple(Tensor(name, tuple(shape), offset, group) for name, shape, offset, group in facts[plane])
-    return Run(**facts | {"groups": tuple(facts["groups"])})
+    return Run(**facts | {key: tuple(facts[key]) for key in ("groups", "listed_buffers")})
 
 
 def _seal(text: str, plane: _core.Plane | None, run: Run) -> Seal:

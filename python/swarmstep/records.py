@@ -62,6 +62,8 @@ class Run:
     """A batch whose mean gradient has a value of a larger magnitude is dropped."""
     first_version: int = 0
     """The protocol version with which the run began, or 0 if that was before 3001."""
+    listed_buffers: tuple[str, ...] = ()
+    """The names of the buffers that the organiser has listed under `averaged`."""
 
     @property
     def size(self) -> int:

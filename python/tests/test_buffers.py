@@ -4,12 +4,13 @@ import copy
 import threading
 import warnings
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import pytest
 import swarmstep
 import torch
 import transformers
-from runs import PATIENCE_S, command
+from runs import PATIENCE_S, KnownIssue, command
 from safetensors.torch import load_file
 from torch import nn
 
@@ -585,3 +586,55 @@ def test_an_unsaved_buffer_that_float32_cannot_hold_keeps_its_values(office):
     with pytest.warns(UserWarning, match="origin is not in the run"):
         office.first(model)
     assert model.origin.item() == 1_700_000_060
+
+
+def replace_four_rows(kept):
+    kept[torch.randperm(len(kept))[:4]] = torch.randn(4, kept.shape[1])
+
+
+OVERWRITTEN = {
+    "the last batch": (torch.zeros(BATCH, 4), lambda kept: kept.copy_(torch.randn_like(kept).relu())),
+    "a queue shorter than a batch": (torch.zeros(16, 6), lambda kept: kept.copy_(torch.randn_like(kept) + 5)),
+    "a pool": (ROWS[:32] / SCALES, replace_four_rows),
+}
+
+
+def write_and_step(office, first, write, batches, **keys):
+    torch.manual_seed(0)
+    model, optimizer = with_buffer(office, first.clone(), target_samples=4 * BATCH, **keys)
+    for _ in range(batches):
+        write(model.kept)
+        any_step(model, optimizer, BATCH)
+    return model
+
+
+@pytest.mark.parametrize("kind", OVERWRITTEN)
+def test_a_buffer_that_batches_overwrite_with_samples_is_refused(office, kind):
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"overwrite the buffer kept.*`unshared_buffers`"):
+        write_and_step(office, *OVERWRITTEN[kind], batches=16)
+
+
+def test_and_is_averaged_if_the_organiser_lists_it(office):
+    model = write_and_step(office, *OVERWRITTEN["a queue shorter than a batch"], batches=16, averaged=["kept"])
+    assert model.kept.mean().item() == pytest.approx(5, abs=0.3) and model.kept.std() < 0.7
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        lambda kept: kept.lerp_(torch.randn_like(kept), 0.5),
+        lambda kept: kept[torch.randint(16, ())].lerp_(torch.randn(6), 0.1),
+        lambda kept: kept.add_(torch.rand_like(kept) < 0.2),
+        lambda kept: kept.copy_(ROWS[:16, :6] / SCALES[:6] + torch.randn_like(kept) / 3),
+    ],
+    ids=["a moving average of noise", "one of a single row", "counts", "the last batch's statistic"],
+)
+def test_statistics_are_not_taken_for_samples(office, write):
+    assert write_and_step(office, torch.zeros(16, 6), write, batches=60).kept.any()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 380: zeros leave no trace to look for")
+def test_a_pool_that_begins_as_zeros_is_refused_before_an_epoch_has_averaged_it(office):
+    with suppress(swarmstep.ModelMismatchError):
+        assert write_and_step(office, torch.zeros(32, 9), replace_four_rows, batches=5).kept.any()
+        raise KnownIssue

@@ -15,6 +15,7 @@ pub fn run(charter: &Charter) -> String {
         "staleness": u8::from(charter.staleness == Staleness::One),
         "rows": charter.rows,
         "fingerprint": charter.clauses.fingerprint,
+        "listed_buffers": charter.clauses.listed_buffers,
         "first_version": charter.clauses.version,
         "is_published": charter.clauses.published_weights,
         "tensors": layout(model.trained().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),

@@ -20,7 +20,7 @@ fn a_folder_in_an_earlier_or_a_later_format_is_refused_and_left_as_it_is() {
         fs::rename(run.path("office/first-peer"), run.path("first")).unwrap();
         for charter in ["office/charter", "first/charter"].map(|name| run.path(name)) {
             let bytes = fs::read(&charter).unwrap();
-            fs::write(charter, [line.as_bytes(), bytes.strip_prefix(b"swarmstep format 6\n").unwrap()].concat())
+            fs::write(charter, [line.as_bytes(), bytes.strip_prefix(b"swarmstep format 7\n").unwrap()].concat())
                 .unwrap();
         }
         fs::create_dir_all(run.path("first/states")).unwrap();

@@ -163,7 +163,8 @@ impl Recipe {
             return Err(in_weights(Flaw::OnlyAnAdapter(name)));
         }
         let aliases = tensors::tie(&file, &mut weights)?;
-        let tensors::Sorted { trained, averaged, fixed, fixed_by_weights } = tensors::sort(&file, &weights, &aliases)?;
+        let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
+            tensors::sort(&file, &weights, &aliases)?;
         let lay_out = |(mut tensors, mut groups)| {
             for Fixed { name, shape, dtype } in &averaged {
                 let append = if dtype.is_float() { buffers::append } else { buffers::append_integers };
@@ -229,6 +230,7 @@ impl Recipe {
                 preshuffled: job.as_ref().is_some_and(|job| job.has_shards),
                 job: job.map(|job| job.description),
                 version: swarmstep_protocol::VERSION,
+                listed_buffers,
                 amended: None,
             },
         };

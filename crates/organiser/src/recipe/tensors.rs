@@ -40,6 +40,8 @@ pub(super) fn tie(file: &File, weights: &mut Weights) -> Result<Aliases, Mistake
 pub(super) struct Sorted {
     pub trained: Vec<Tensor>,
     pub averaged: Vec<Fixed>,
+    /// Those of the averaged that the run's file names.
+    pub listed_buffers: Vec<String>,
     pub fixed: Vec<Fixed>,
     /// Those of the fixed that would be trained but for the weights' metadata.
     pub fixed_by_weights: Vec<String>,
@@ -68,9 +70,11 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
     for name in &weights.averaged {
         averaged.insert(listed(name)?);
     }
+    let mut by_organiser = BTreeSet::new();
     for pattern in &file.averaged {
-        averaged.extend(matching(pattern)?);
+        by_organiser.extend(matching(pattern)?);
     }
+    averaged.extend(&by_organiser);
 
     // All that is not trained. Those that are averaged are told apart at the end.
     let is_buffer =
@@ -115,6 +119,7 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
         }
     }
 
+    let listed_buffers = averaged.intersection(&by_organiser).map(ToString::to_string).collect();
     let (fixed, trained): (Vec<_>, Vec<_>) = weights.tensors.iter().partition(|(name, _)| fixed.contains(name));
     let (averaged, fixed) = fixed
         .into_iter()
@@ -124,6 +129,7 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
     Ok(Sorted {
         trained: trained.into_iter().map(|(name, values)| Tensor::new(name, &values.shape, group_of(name))).collect(),
         averaged,
+        listed_buffers,
         fixed,
         fixed_by_weights,
     })

@@ -31,6 +31,8 @@ pub struct Clauses {
     pub preshuffled: bool,
     /// The [`VERSION`](crate::VERSION) with which the run began, or 0 if its charter does not say.
     pub version: u32,
+    /// The buffers that the organiser has listed as averaged. A trainer does not doubt that their mean is of use.
+    pub listed_buffers: Vec<String>,
     /// Set only in a charter that a seal has amended, and never stored.
     pub amended: Option<Amended>,
 }
@@ -48,6 +50,7 @@ enum Clause {
     Job(String),
     Preshuffled,
     Version(u32),
+    ListedBuffer(String),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -88,6 +91,7 @@ impl From<Clauses> for Stored {
             job,
             preshuffled,
             version,
+            listed_buffers,
             amended: _,
         } = clauses;
         let mut list = Vec::new();
@@ -101,6 +105,7 @@ impl From<Clauses> for Stored {
         list.extend(job.map(Clause::Job));
         list.extend(preshuffled.then_some(Clause::Preshuffled));
         list.extend((version > 0).then_some(Clause::Version(version)));
+        list.extend(listed_buffers.into_iter().map(Clause::ListedBuffer));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -129,6 +134,7 @@ impl From<Stored> for Clauses {
                 Clause::Job(text) => clauses.job = Some(text),
                 Clause::Preshuffled => clauses.preshuffled = true,
                 Clause::Version(version) => clauses.version = version,
+                Clause::ListedBuffer(name) => clauses.listed_buffers.push(name),
             }
         }
         clauses

@@ -104,7 +104,9 @@ impl Charter {
 
     /// The oldest format of a folder that can hold this charter.
     pub fn folder_format(&self) -> u32 {
-        if self.clauses.version > 0 {
+        if self.clauses.version >= 3002 {
+            7
+        } else if self.clauses.version > 0 {
             6
         } else if self.needs_format_5() {
             5

@@ -1,0 +1,29 @@
+# WRONG 380: a buffer that batches overwrite with samples was averaged
+
+**Narrowed.** In a new run it is refused until the organiser lists it, as soon as the batches show it.
+
+## How it showed
+
+The guides had admitted it. A queue that one batch overwrites whole, or a pool whose rows are replaced at random, became the mean of many batches' samples, with no warning.
+
+## Cause
+
+Whatever changed and was not recognised as a queue was taken for a statistic.
+
+## Fix
+
+`python/swarmstep/overwrites.py` keeps sums over the batches. A buffer is refused if successive batches write unrelated values, and the share of the old values that they keep is under a half by four standard deviations.
+A moving average keeps more, a counter keeps all, and a statistic that is replaced is much the same after each batch.
+While the old rows are all alike, as zeros are, no share can be measured. Then it is refused at the fourth batch if it has a row for each sample.
+
+`unshared_buffers` leaves it to each peer. `averaged` keeps the mean, and the charter now says which buffers the organiser listed there. That lifts the refusal of a memory bank too.
+
+## Tests
+
+`test_a_buffer_that_batches_overwrite_with_samples_is_refused` and `test_statistics_are_not_taken_for_samples`, in `python/tests/test_buffers.py`.
+`test_a_pool_that_begins_as_zeros_is_refused_before_an_epoch_has_averaged_it` is expected to fail.
+
+## Cost, and what is left
+
+A pool that begins as zeros looks exactly like a moving average of noise until an epoch has put values into it, so its first epochs are averaged. With eight batches an epoch, one of 32 by 16 values was refused after a median of 54 batches, and one of 16 values in all not within 300.
+A moving average of pure noise that begins as zeros, and has as many rows as a batch, is refused too. Each changed buffer outside a norm layer costs a few more passes on the processor.
