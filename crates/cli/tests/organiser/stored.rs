@@ -121,3 +121,11 @@ fn a_stored_run_with_a_steward_that_was_amended_and_rolled_back_goes_on_and_take
     let resumed = Resumed::start("31daad28/rolled-back", ["first", "ada", "ben"], 4);
     resumed.roll_back(&resumed.train(5));
 }
+
+#[test]
+fn a_stored_run_with_a_withdrawn_amendment_and_a_rollback_goes_on_and_takes_a_new_order() {
+    let resumed = Resumed::start("07173f4d/rolled-back", ["first", "ada", "ben"], 4);
+    let trainer = resumed.train(5);
+    assert!(resumed.run.succeed("amend --dir office").contains("is withdrawn"));
+    resumed.roll_back(&trainer);
+}
