@@ -1,6 +1,6 @@
 # WRONG 290: `init` signs shards that another model's tokenizer made
 
-**Open.** Give `shard` the same name as `--tokenizer` that the job has as `model`.
+**Fixed.** `init` refuses them.
 
 ## How it showed
 
@@ -10,10 +10,14 @@ An independent test of jobs found it. `init` signed distilgpt2 with shards from 
 
 `check_rows` in `python/swarmstep/jobs/models.py` compares only the largest token with the size of the vocabulary.
 
-## A likely fix
+## Fix
 
-Put a hash of the vocabulary in the index, and compare it with that of the model's tokenizer. Names will not do, since one tokenizer has many. This has not been tried.
+The index has a hash of what its tokens stand for, and `init` compares that with the model's own tokenizer. For an older index it loads the tokenizer that the index names, and refuses if that is gone.
 
 ## Tests
 
-`test_shards_of_another_tokenizer_than_the_models_are_not_signed_unsaid`, in `python/tests/test_job_proofs.py`, is expected to fail.
+`test_shards_are_signed_only_if_their_tokens_mean_the_same_to_the_model`, in `python/tests/test_job_proofs.py`.
+
+## Cost, and what is left
+
+If the model comes with no tokenizer, nothing can be compared, and `init` says so. A job with `config` learns its tokens anew, and takes any.

@@ -9,7 +9,9 @@ from swarmstep.errors import JobError
 from swarmstep.jobs import shard
 from swarmstep.jobs.cache import Shards
 from swarmstep.jobs.prepare import read_index
-from transformers import BertTokenizer, GPT2Config, GPT2Tokenizer
+from tokenizers import Tokenizer
+from tokenizers.models import BPE
+from transformers import BertTokenizer, GPT2Config, GPT2Tokenizer, PreTrainedTokenizerFast
 
 
 def sharded(folder, files, *words):
@@ -72,6 +74,10 @@ def numbered(tokens):
         (GPT2Config, "has no tokenizer's files"),
         (lambda: GPT2Tokenizer(numbered(["<|endoftext|>", *string.ascii_letters]), []), "would drop every"),
         (lambda: BertTokenizer(numbered(["[UNK]", "one", "two"])), "cannot spell"),
+        (
+            lambda: PreTrainedTokenizerFast(tokenizer_object=Tokenizer(BPE(numbered("?one"), [], unk_token="?"))),
+            "cannot spell",
+        ),
     ],
 )
 def test_a_tokenizer_that_would_lose_the_text_is_refused(tmp_path, make, words):
@@ -89,3 +95,27 @@ def test_half_a_letter_is_refused_and_dropped_signs_are_named(tmp_path, capsys):
         sharded(tmp_path, {"a.txt": "grün".encode()}, f"--tokenizer={tmp_path}/model")
     sharded(tmp_path, {"a.txt": b"a=b\n"}, f"--tokenizer={tmp_path}/model")
     assert r"drops 2 kinds of sign, such as '\n='" in capsys.readouterr().err
+
+
+WORDS = "some plain words "
+
+
+@pytest.mark.parametrize(
+    "data",
+    ["books\n".encode("utf-16") + WORDS.encode() * 4, WORDS.encode() * 4 + b"\0\0", "слова ".encode() * 10 + b"\0\0"],
+    ids=["appended", "ASCII with zeros", "Russian with zeros"],
+)
+def test_utf8_is_never_read_as_utf16(tmp_path, data):
+    with pytest.raises(JobError, match=r"a\.txt"):
+        sharded(tmp_path, {"a.txt": data}, "--encoding=utf-16-le")
+
+
+def test_nor_is_a_long_book_that_ends_in_a_few_control_codes(tmp_path):
+    tokens = sharded(tmp_path, {"a.txt": b"a" * 2**16 + b"\x1a" * 4}, "--encoding=utf-16-le")
+    assert tokens[ord("a")] == 2**16
+
+
+def test_records_under_another_suffix_are_not_taken_for_text(tmp_path):
+    (part := tmp_path / "part.jsonl.00").write_text('{"id": 1, "text": "words"}\n' * 10)
+    with pytest.raises(JobError, match="holds JSON"):
+        shard.main([str(part), "--tokenizer=bytes", "--length=2", f"--out={tmp_path}/out"])

@@ -6,7 +6,6 @@ import math
 import pytest
 import swarmstep
 import torch
-from runs import KnownIssue
 from safetensors.torch import load_file, save_file
 from swarmstep import _core
 from swarmstep.jobs import description, models, shard
@@ -143,8 +142,29 @@ def test_the_attention_masks_in_an_older_checkpoint_are_not_to_spare(folder):
     assert "problem" not in prepared(folder, model="neo")
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 290: `init` does not compare the tokenizers")
-def test_shards_of_another_tokenizer_than_the_models_are_not_signed_unsaid(folder, base, capsys):
-    GPT2Tokenizer({"<|endoftext|>": 0, "a": 1, "b": 2}, []).save_pretrained(folder / "base")
-    if "--tokenizer" not in prepared(folder, model="base").get("problem", "") + capsys.readouterr().err:
-        raise KnownIssue
+@pytest.mark.parametrize("has_hash", [True, False], ids=["new index", "old index"])
+def test_shards_are_signed_only_if_their_tokens_mean_the_same_to_the_model(folder, base, has_hash):
+    def problem(name, tokens):
+        GPT2Tokenizer({text: token for token, text in enumerate(tokens)}, []).save_pretrained(folder / name)
+        out = folder / f"{name}-shards"
+        shard.main([str(folder / "ab.txt"), f"--tokenizer={folder / name}", "--length=16", f"--out={out}"])
+        if not has_hash:
+            index = json.loads((out / "index.json").read_text())
+            (out / "index.json").write_text(json.dumps({key: it for key, it in index.items() if key != "vocabulary"}))
+        return prepared(folder, model="base", shards=out.name).get("problem")
+
+    (folder / "ab.txt").write_text("abbab" * 100)
+    assert problem("base", ["<|endoftext|>", "a", "b"]) is None
+    assert problem("extended", ["<|endoftext|>", "a", "b", "c"]) is None
+    assert "mean other things" in problem("other", ["<|endoftext|>", "b", "a"])
+    assert "from bytes" in prepared(folder, model="base")["problem"]
+
+
+def test_what_a_models_code_freezes_stays_frozen_in_its_loaded_weights(folder):
+    config = models.configure(SIZES | {"model_type": "afmoe", "num_hidden_layers": 2, "head_dim": 16, "num_experts": 8})
+    (built := models.build(config)).save_pretrained(folder / "moe")
+    frozen = [
+        [key for key, it in model.named_parameters() if not it.requires_grad]
+        for model in (built, models.load(str(folder / "moe"), config))
+    ]
+    assert frozen[0] and frozen[0] == frozen[1]

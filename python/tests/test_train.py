@@ -221,7 +221,7 @@ def test_a_mistake_in_the_job_is_refused_by_its_line(materials, job, line, words
 
 
 def prepared(folder, **table):
-    request = {"table": table | {"shards": "shards"}, "folder": str(folder), "weights": str(folder / "first")}
+    request = {"table": {"shards": "shards"} | table, "folder": str(folder), "weights": str(folder / "first")}
     return json.loads(prepare.answer(json.dumps(request)))
 
 

@@ -88,10 +88,12 @@ pub fn replace_file(path: PathBuf, text: &str) -> PyResult<()> {
     disk::write_secret(&path, text.as_bytes()).map_err(errors::of_folder)
 }
 
-/// The folder of the one run that this user has joined.
+/// The folder for the invitation's run, or else that of the one run that this user has joined.
 #[pyfunction]
-pub fn default_folder() -> PyResult<PathBuf> {
-    disk::default_folder(None).map_err(errors::of_folder)
+#[pyo3(signature = (invitation=None))]
+pub fn default_folder(invitation: Option<&str>) -> PyResult<PathBuf> {
+    let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
+    disk::default_folder(invitation.as_ref()).map_err(errors::of_folder)
 }
 
 /// As JSON, the status of the peer in `folder`, whether it is running or not.

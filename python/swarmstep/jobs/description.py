@@ -25,6 +25,8 @@ class Index:
     """The last shard may have fewer."""
     hashes: list[str]
     format: str = INDEX_FORMAT
+    vocabulary: str | None = None
+    """A hash of what the tokens up to the largest stand for. Older indexes lack it."""
 
     def __post_init__(self) -> None:
         counts = self.largest_token + 1, self.tokens_per_row - 1, self.rows, self.rows_per_shard

@@ -38,6 +38,10 @@ def load(name: str, config: PretrainedConfig) -> PreTrainedModel:
     except Exception as error:
         raise JobError(f"cannot load {name} from safetensors: {first_line(error)}") from error
     model, report = loaded
+    # Loading unfreezes what the model's code freezes, and so what is frozen for every volunteer.
+    frozen = {key for key, it in empty.named_parameters() if not it.requires_grad}
+    for key, parameter in model.named_parameters():
+        parameter.requires_grad_(key not in frozen)
     # Older versions of transformers saved attention masks too, which a model now makes for itself.
     buffers = dict(model.named_buffers())
     report["unexpected_keys"] = [

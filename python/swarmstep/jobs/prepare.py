@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from ..errors import JobError, SwarmstepError
-from . import description, extras, texts
+from . import description, extras, texts, tokenizing
 from .description import INDEX_FILE, Index, Job, LanguageModel, Script
 from .sources import is_url, url_of
 from .terminal import first_line, say
@@ -97,6 +97,8 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
         config = configs.configure(job.config)
         with _blaming("shards"):
             models.check_rows(config, index)
+            if loads:
+                _check_tokenizer(name, index)
         model = models.load(name, config) if loads else models.build(config)
         if weights is not None:
             save_weights(model, weights)
@@ -104,6 +106,22 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
     if not any(map(is_url, sources)):
         say(f"Note: `sources` has no URL, so volunteers who cannot read {sources[0]} need a copy, and --shards.")
     return job
+
+
+def _check_tokenizer(model: str, index: Index) -> None:
+    """Raises unless the tokens mean to these trained weights what they stand for in the text."""
+    try:
+        own = tokenizing.named(model).vocabulary(index.largest_token)
+    except JobError:
+        say(f"Note: {model} has no tokenizer to compare with, so see that {index.tokenizer} is the one it learned.")
+        return
+    advice = f"make them again, with --tokenizer {model}"
+    try:
+        used = index.vocabulary or tokenizing.named(index.tokenizer).vocabulary(index.largest_token)
+    except JobError as error:
+        raise JobError(f"the shards' tokenizer, {index.tokenizer}, is not there to compare: {advice}") from error
+    if used != own:
+        raise JobError(f"the shards' tokens are from {index.tokenizer}, and mean other things to the model: {advice}")
 
 
 def _source(source: str, folder: Path) -> str:

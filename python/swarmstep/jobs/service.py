@@ -6,9 +6,8 @@ import re
 import sys
 from pathlib import Path
 
-from .. import _core
 from ..errors import JobError
-from . import consent, train
+from . import train
 from .pauses import trainers_folder
 from .sources import is_url
 from .terminal import say
@@ -74,11 +73,8 @@ def _keep_limits(words: list[str], folder: Path) -> list[str]:
     """Gives the other words. In the unit, a limit would undo any later one at each boot, so the folder gets it."""
     train.add_limits(parser := argparse.ArgumentParser())
     given, others = parser.parse_known_args(words)
-    limits = given.max_upload, given.max_monthly, given.history, given.cache
-    if others != words and not _core.keep_limits(None, str(folder), *limits, no_upnp=False)[0]:
+    if others != words and not train.keep_limits(given, None, folder):
         raise JobError(f"cannot write the limits to {folder}: give them to `swarmstep train`, and leave them out here")
-    if given.max_monthly is not None:
-        consent.change_cap(folder, given.max_monthly)
     return others
 
 

@@ -48,7 +48,8 @@ def main(words: list[str]) -> None:
         rows = np.memmap(scratch, np.uint32, "r", shape=(tokens // given.length, given.length))
         per_shard = max(1, given.shard_size // (given.length * token_bytes(largest)))
         hashes = list(_write_shards(rows, per_shard, token_bytes(largest), given.out))
-        index = Index(given.tokenizer, largest, given.length, len(rows), per_shard, hashes)
+        vocabulary = tokenizer.vocabulary(largest)
+        index = Index(given.tokenizer, largest, given.length, len(rows), per_shard, hashes, vocabulary=vocabulary)
     # Last, so that a folder with an index is whole.
     (given.out / INDEX_FILE).write_text(json.dumps(asdict(index), indent=1) + "\n")
     total = size(index.rows * index.row_bytes)

@@ -28,6 +28,10 @@ _MARKS = {
 _WIDE = ("utf-16", "utf-32")
 _CONTROL_CODE = re.compile("[\x01-\x08\x0e-\x1f\x7f-\x9f]")
 _MOST_CONTROL_CODES = 0.01
+_MOST_LETTERS_BY_CHANCE = 16
+"""No text in another encoding is valid UTF-8 with more letters than this that are not ASCII."""
+_NARROW_WORDS = re.compile(rb"(?: [A-Za-z]{2,20}[,.]?){6}")
+_RECORD = re.compile(r'\s*\{\s*(".*)?"text"\s*:')
 _HALF_A_LETTER = re.compile("[\ud800-\udfff]")
 _ADVICE = "if it is text, save it as UTF-8, or give `shard` its --encoding, such as cp1252 or utf-16-le"
 
@@ -58,13 +62,15 @@ def opened(path: Path, encoding: str | None = None) -> Iterator[TextIO]:
 def _is_utf8(data: io.BufferedIOBase, path: Path, named: str) -> bool:
     """Whether a file is UTF-8, which the `named` encoding would garble. Raises if it is so but for some bytes."""
     blocks = iter(lambda: data.read(_BLOCK_LETTERS), b"")
-    sound, broken, has_control_codes = 0, 0, False
+    sound = broken = letters = control_codes = zeros = 0
     for text in codecs.iterdecode(blocks, "utf-8", "surrogateescape"):
         flaws = len(_HALF_A_LETTER.findall(text))
         sound, broken = sound + len(text) - len(text.encode("ascii", "ignore")) - flaws, broken + flaws
-        has_control_codes |= "\0" in text or _has_many(len(_CONTROL_CODE.findall(text)), len(text))
+        letters, zeros = letters + len(text), zeros + text.count("\0")
+        control_codes += len(_CONTROL_CODE.findall(text))
     data.seek(0)
-    if has_control_codes and named.startswith(_WIDE):
+    is_surely_utf8 = not broken and sound > _MOST_LETTERS_BY_CHANCE
+    if named.startswith(_WIDE) and (zeros or _has_many(control_codes, letters)) and not is_surely_utf8:
         return False
     if 0 < broken < sound:
         raise JobError(f"{path} is UTF-8 but for {broken:,} of its bytes, so no one encoding reads it: mend those")
@@ -90,6 +96,10 @@ def pieces(path: Path, encoding: str | None = None) -> Iterator[tuple[str, bool]
         rest, letters, control_codes = "", 0, 0
         while block := file.read(_BLOCK_LETTERS):
             _refuse_nul(block, str(path))
+            if file.encoding.startswith("utf-16"):
+                _refuse_narrow_text(block, path)
+            if not letters and suffix(path) not in SUFFIXES and _RECORD.match(block):
+                raise JobError(f"{path} holds JSON: save it as .jsonl, or as .txt to train on it as it is")
             letters, control_codes = letters + len(block), control_codes + len(_CONTROL_CODE.findall(block))
             # Files that were joined have marks in their middle.
             text = rest + block.replace("\ufeff", "")
@@ -108,6 +118,12 @@ def _refuse_nul(text: str, place: str) -> None:
     """UTF-16 with no mark, and an archive, can be valid UTF-8."""
     if "\0" in text:
         raise JobError(f"{place} has zero bytes: unpack it if it is an archive, and {_ADVICE}")
+
+
+def _refuse_narrow_text(text: str, path: Path) -> None:
+    """Any two letters of ASCII are one of UTF-16."""
+    if any(_NARROW_WORDS.search(text.encode(order)) for order in ("utf-16-le", "utf-16-be")):
+        raise JobError(f"{path} is read as UTF-16, and has text that is not: save all of it as UTF-8")
 
 
 def _text_of(record: str, place: str) -> str:

@@ -1,5 +1,8 @@
 """Turns text into tokens, and refuses a tokenizer that would lose it."""
 
+import hashlib
+import json
+import string
 from collections.abc import Sequence
 from typing import Any
 
@@ -25,6 +28,10 @@ class Tokenizer:
     def finish(self) -> None:
         """Says what was not encoded as it was written, and raises if that is much."""
 
+    def vocabulary(self, largest_token: int) -> str:
+        """The same for two tokenizers only if their tokens up to this one stand for the same."""
+        return "bytes"
+
 
 def named(name: str) -> Tokenizer:
     return Tokenizer() if name == "bytes" else _Pretrained(name)
@@ -44,6 +51,7 @@ class _Pretrained(Tokenizer):
             raise JobError(f"{name} has no tokenizer's files: save the tokenizer there too, or name its model")
         self._name, self._loaded = name, loaded
         self.separator = [] if loaded.eos_token_id is None else [loaded.eos_token_id]
+        self._unknown_token = _unknown_token(loaded)
         self._letters, self._dropped_signs = set[str](), ""
         self._tokens = self._unknown = self._ends = 0
 
@@ -52,8 +60,9 @@ class _Pretrained(Tokenizer):
         self._check_letters(set(text) - self._letters)
         encoded = self._ids(pieces)
         self._tokens += sum(map(len, encoded))
-        if (unknown := loaded.unk_token_id) is not None:
-            self._unknown += sum(ids.count(unknown) for ids in encoded) - text.count(loaded.unk_token)
+        if (unknown := self._unknown_token) is not None:
+            spelled_out = text.count(loaded.convert_ids_to_tokens(unknown))
+            self._unknown += sum(ids.count(unknown) for ids in encoded) - spelled_out
         if self.separator:
             self._ends += text.count(loaded.eos_token)
         return encoded
@@ -71,6 +80,12 @@ class _Pretrained(Tokenizer):
         if not self.separator:
             say(f"Note: {self._name} has no end token, so nothing stands between two documents.")
 
+    def vocabulary(self, largest_token: int) -> str:
+        if largest_token < 256 and self._ids([string.printable]) == [list(string.printable.encode())]:
+            return super().vocabulary(largest_token)
+        tokens = sorted((token, text) for text, token in self._loaded.get_vocab().items() if token <= largest_token)
+        return hashlib.sha256(json.dumps(tokens).encode()).hexdigest()
+
     def _ids(self, pieces: list[str]) -> list[list[int]]:
         ids: list[list[int]] = self._loaded(pieces, add_special_tokens=False, verbose=False)["input_ids"]
         return ids
@@ -86,3 +101,12 @@ class _Pretrained(Tokenizer):
                 raise JobError(f"{self._name} would drop every {letter!r}: use a tokenizer that suits the text")
             if not ids or _BROKEN_LETTER in back:
                 self._dropped_signs += letter
+
+
+def _unknown_token(loaded: Any) -> int | None:
+    """A tokenizer that was made by hand may name it only in tokenizer.json."""
+    token: int | None = loaded.unk_token_id
+    if token is None and (backend := getattr(loaded, "backend_tokenizer", None)):
+        model = json.loads(backend.to_str())["model"]
+        token = backend.token_to_id(model["unk_token"]) if model.get("unk_token") else model.get("unk_id")
+    return token

@@ -59,9 +59,21 @@ def add_limits(parser: argparse.ArgumentParser) -> None:
     add("--cache", type=options.cap, metavar="SIZE", help="the disk for shards, or none [default: 2GB]")
 
 
+def keep_limits(given: argparse.Namespace, invitation: str | None, folder: Path, no_upnp: bool = False) -> bool:
+    """Has a folder that exists remember the limits that were given. Gives whether it does."""
+    limits = given.max_upload, given.max_monthly, given.history, given.cache
+    are_kept = _core.keep_limits(invitation, str(folder), *limits, no_upnp)[0]
+    if are_kept and given.max_monthly is not None:
+        consent.change_cap(folder, given.max_monthly)
+    return are_kept
+
+
 def main(words: list[str]) -> None:
     parser = make_parser()
     given = parser.parse_args(words)
+    # First of all, since anything after it may fail.
+    if ((folder := Path(given.dir or _core.default_folder(given.invitation))) / "invitation").exists():
+        keep_limits(given, given.invitation, folder, given.no_upnp)
     say("Looking for the run...")
     try:
         preview = Preview(**json.loads(_core.preview(given.invitation, given.dir, given.listen, given.peer)))
