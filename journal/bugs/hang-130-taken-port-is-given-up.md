@@ -1,6 +1,6 @@
 # HANG 130: a port that is taken once is given up for good
 
-**Open.** No fix has been tried.
+**Fixed.** The peer takes its usual port again once that is free.
 
 ## How it showed
 
@@ -11,10 +11,15 @@ Port 4001 was taken for five seconds as the first peer started without `--listen
 
 The fallback is stored as the folder's port, and renewals begin at the port that is held.
 
+## Fix
+
+It warns, keeps the spare port in a file of its own, and tries the usual one each second. It then listens on both. Only `--listen` replaces the usual port.
+A router's other outside port is given up after half a minute in which no call has proved it, and the peer's own is asked for again.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_130_a_port_that_is_taken_once_is_given_up_for_good.py) is expected to fail.
+`a_peer_whose_usual_port_was_taken_answers_at_both_once_that_is_free`, in `crates/node/src/net/tests/moves.rs`, and `only_a_chosen_port_replaces_the_usual_one`, in `crates/node/src/disk/addresses.rs`. [The finder's script](../../outside/bugs/open/hang_130_another_outside_port_is_kept_for_good.py) covers the outside port.
 
-## What is left
+## Cost, and what is left
 
-Warn, keep the old number, and try it again every few seconds.
+Until the next start, calls to the regained port use TCP alone. An outside port that has been proved is kept, since taking the usual one could take it from a housemate that is restarting.

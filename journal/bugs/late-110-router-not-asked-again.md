@@ -1,6 +1,6 @@
 # LATE 110: a router or a forward that is back goes unnoticed for minutes
 
-**Open.** No fix has been tried.
+**Fixed.** A peer that has been dialable goes on asking.
 
 ## How it showed
 
@@ -11,10 +11,10 @@ After its router had been off for 83 to 385 s, the swarm was in step 68 to 293 s
 
 The waits for a port mapping and for a call back double, up to ten and five minutes, also for a peer that was dialable a moment ago.
 
+## Fix
+
+A router that has ever granted a port is asked every 5 s, and so is any router in a peer's first five minutes. A peer that has been dialled asks for a call back at least every 15 s.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/late_110_router_is_not_asked_again_for_minutes.py) is expected to fail.
-
-## What is left
-
-Keep both waits short for a peer that has been dialable.
+`a_router_that_may_be_starting_is_asked_again_within_seconds`, in `crates/node/src/net/port_mapping/mod.rs`, and `a_peer_that_was_dialable_goes_on_asking_several_times_a_minute`, in `reach.rs`.

@@ -1,6 +1,6 @@
 # LATE 111: one missed PCP renewal loses the mapping
 
-**Open.** No fix has been tried.
+**Fixed.** The nonce outlasts a failed renewal and a kill.
 
 ## How it showed
 
@@ -11,10 +11,10 @@ On a mock router that checks nonces, every request after one missed renewal was 
 
 Any error drops the mapping, and the next request has a new nonce (`crates/node/src/net/port_mapping/pcp.rs`).
 
+## Fix
+
+It is taken from the peer's public key.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/late_111_pcp_port_is_lost_after_one_missed_renewal.py) is expected to fail.
-
-## What is left
-
-Keep the mapping through timeouts, and derive the nonce from the peer's key.
+[The finder's script](../../outside/bugs/open/late_111_pcp_port_is_lost_after_one_missed_renewal.py) must pass.

@@ -24,16 +24,12 @@ EVIDENCE = {
     "hang-303": "BUG",
     "hang-127": "130 s after the restart",
     "hang-128": "states free",
-    "hang-129": "the DHT lacks the new address",
-    "hang-130": "still split",
     "hang-108": "steps before the amendment",
     "hang-133": "handovers.log grew",
     "hang-134": "it has no vote",
     "late-100": "rows repeat once",
     "late-101": "parameters_changed",
     "late-102": "had an epoch over",
-    "late-110": "after its router came back",
-    "late-111": "NOT_AUTHORIZED",
     "late-112": "epochs behind it",
     "late-304": "BUG",
     "late-305": "BUG",
@@ -41,26 +37,28 @@ EVIDENCE = {
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
 ALWAYS_SHOWN = {"hang-257", "late-100"}
+ALWAYS_SHOWN = {"wrong-138", "hang-257", "late-100"}
+# These are fixed, and no quicker test shows them. Their scripts must pass.
+FIXED = {"hang-130", "late-111"}
+MOST_SET_UPS = 3
 # These take many minutes, so they start first.
 SLOW = {"wrong-109"}
 
 
-def expected_to_fail(script):
+def marked(script):
     bug = bug_of(script)
-    return pytest.param(
-        script, id=script.stem, marks=pytest.mark.xfail(raises=KnownIssue, strict=bug in ALWAYS_SHOWN, reason=bug)
-    )
+    fails = pytest.mark.xfail(bug not in FIXED, raises=KnownIssue, strict=bug in ALWAYS_SHOWN, reason=bug)
+    return pytest.param(script, id=script.stem, marks=fails)
 
 
-@pytest.mark.parametrize(
-    "script", [expected_to_fail(it) for it in sorted(open_scripts(), key=lambda it: bug_of(it) not in SLOW)]
-)
+@pytest.mark.parametrize("script", [marked(it) for it in sorted(open_scripts(), key=lambda it: bug_of(it) not in SLOW)])
 def test_the_bug_does_not_show(script, tmp_path):
-    code = play([*ISOLATED, str(script)], tmp_path / "log")
+    # Only a play that never got as far as its fault is repeated.
+    for _ in range(MOST_SET_UPS):
+        if (code := play([*ISOLATED, str(script)], tmp_path / "log")) != 2:
+            break
     said = (tmp_path / "log").read_text(errors="replace").strip()
     last_line = said.rpartition("\n")[2]
-    if code == 1 and EVIDENCE[bug_of(script)] in last_line:
+    if code == 1 and bug_of(script) not in FIXED and EVIDENCE[bug_of(script)] in last_line:
         raise KnownIssue(last_line)
-    if code == 2 and bug_of(script) not in ALWAYS_SHOWN:
-        pytest.skip(f"its peers did not get into the position that the bug needs: {last_line}")
     assert code == 0, said[-4000:]

@@ -145,7 +145,7 @@ impl Visit {
         let mut config = Config { search_patience, dht, ..Config::new(folder, invitation) };
         let remembered = Addresses::of(folder);
         // The folder's own peer may be running, and may be the only one that this machine can reach.
-        let own = remembered.port().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let own = remembered.ports().into_iter().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         config.bootstrap = runtime.block_on(places::resolve(peers)).into_iter().chain(own).collect();
         let (invitation, signed) = runtime.block_on(join::papers(&mut config))?;
         let mut addresses = runtime.block_on(places::resolve(&join::places_of(&invitation, &config.bootstrap)));
@@ -512,7 +512,7 @@ async fn undialable_network(
         admission: admission.clone(),
         listen,
         public_address: None,
-        former_port: None,
+        former_ports: Vec::new(),
         upnp: false,
         datagrams: None,
         max_chunk_values: charter.model.longest_chunk_len(),

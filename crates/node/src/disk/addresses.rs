@@ -7,6 +7,9 @@ use std::path::{Path, PathBuf};
 use super::error::FolderError;
 use super::file;
 
+const USUAL_PORT: &str = "port";
+const SPARE_PORT: &str = "spare-port";
+
 pub(crate) struct Addresses(PathBuf);
 
 impl Addresses {
@@ -14,18 +17,23 @@ impl Addresses {
         Self(folder.join("addresses"))
     }
 
-    fn port_file(&self) -> PathBuf {
-        self.0.with_file_name("port")
+    fn port_in(&self, file: &str) -> Option<u16> {
+        std::fs::read_to_string(self.0.with_file_name(file)).ok()?.trim().parse().ok()
     }
 
-    pub(crate) fn port(&self) -> Option<u16> {
-        std::fs::read_to_string(self.port_file()).ok()?.trim().parse().ok()
+    /// The usual port, and then the one that it had when that was taken.
+    pub(crate) fn ports(&self) -> Vec<u16> {
+        let Some(usual) = self.port_in(USUAL_PORT) else { return Vec::new() };
+        [usual].into_iter().chain(self.port_in(SPARE_PORT)).collect()
     }
 
-    /// A peer that comes back on another port is lost to all who remember it, and to a router that forwards to it.
-    pub(crate) fn keep_port(&self, port: u16) {
-        if self.port() != Some(port)
-            && let Err(error) = file::write(&self.port_file(), format!("{port}\n").as_bytes())
+    /// A peer that comes back on another port is lost to all who remember it, and to a router that forwards to it. So
+    /// only one that the user has chosen replaces the usual one.
+    pub(crate) fn keep_port(&self, port: u16, is_chosen: bool) {
+        let is_usual = is_chosen || self.port_in(USUAL_PORT).is_none_or(|usual| usual == port);
+        let name = if is_usual { USUAL_PORT } else { SPARE_PORT };
+        if self.port_in(name) != Some(port)
+            && let Err(error) = file::write(&self.0.with_file_name(name), format!("{port}\n").as_bytes())
         {
             tracing::warn!("cannot note this peer's port: {error}");
         }
@@ -38,5 +46,21 @@ impl Addresses {
 
     pub(crate) fn write(&self, addresses: &[SocketAddr]) -> Result<(), FolderError> {
         file::write(&self.0, addresses.iter().map(|address| format!("{address}\n")).collect::<String>().as_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_chosen_port_replaces_the_usual_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let addresses = Addresses::of(folder.path());
+        addresses.keep_port(4001, false);
+        addresses.keep_port(36639, false);
+        assert_eq!(addresses.ports(), [4001, 36639]);
+        addresses.keep_port(5001, true);
+        assert_eq!(addresses.ports()[0], 5001);
     }
 }

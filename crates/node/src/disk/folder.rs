@@ -34,13 +34,14 @@ const KEY_BYTES: u64 = 64;
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
 const CHECKSUMMED_FILES: [&str; 9] =
     ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic", "traffic.1"];
-const OTHER_FILES: [&str; 9] = [
+const OTHER_FILES: [&str; 10] = [
     NEWEST_FILE,
     "seals.log",
     "older-seals.log",
     "handovers.log",
     "addresses",
     "port",
+    "spare-port",
     "status.port",
     super::closing::FILE,
     "witness",
@@ -185,8 +186,8 @@ impl Survey {
         Ok(Self { identity, mark_places: Vec::new(), path: folder.into(), lock })
     }
 
-    pub(crate) fn former_port(&self) -> Option<u16> {
-        Addresses::of(&self.path).port()
+    pub(crate) fn former_ports(&self) -> Vec<u16> {
+        Addresses::of(&self.path).ports()
     }
 
     /// Makes what is missing, and repairs what a crash left behind.

@@ -130,7 +130,7 @@ impl Driver {
             admission: admission.clone(),
             listen,
             public_address,
-            former_port: survey.former_port(),
+            former_ports: survey.former_ports(),
             routing_wait_seconds: rand::random_range(1..=OPENING_SECONDS),
             upnp,
             datagrams: datagrams.map(|datagrams| watcher.meter.wrap_datagrams(datagrams)),
@@ -144,7 +144,7 @@ impl Driver {
         network.look_for(invitation.peers().into());
 
         let mut folder = survey.occupy(&signed, &invitation)?;
-        folder.addresses.keep_port(network.listen_address().port());
+        folder.addresses.keep_port(network.listen_address().port(), listen.port() != 0);
         let remembered = folder.addresses.read().into_iter().filter(|address| !bootstrap.contains(address));
         let found = std::mem::take(&mut folder.found);
         let shelf = Arc::new(Shelf::new(folder.path.clone()));

@@ -51,7 +51,8 @@ impl Network {
         let (connection, here) = (opened.connection, self.listen_address);
         // A call that came in before a move must not pass for proof of the old address.
         let outdated = opened.listener.as_ref().and_then(socket_address).is_some_and(|called| {
-            called.port() != here.port() || (called.ip() != here.ip() && !here.ip().is_unspecified())
+            ![Some(here.port()), self.spare_port].contains(&Some(called.port()))
+                || (called.ip() != here.ip() && !here.ip().is_unspecified())
         });
         let (Some(key), Some(seen), false) = (key_of(&opened.peer), socket_address(&opened.remote), outdated) else {
             return self.end_dial(connection, None);

@@ -79,8 +79,8 @@ pub(crate) struct Settings {
     pub admission: Arc<Admission>,
     pub listen: SocketAddr,
     pub public_address: Option<SocketAddr>,
-    /// The port of its last life, which it takes again if it may choose and that is free.
-    pub former_port: Option<u16>,
+    /// The ports of earlier lives. If it may choose, it takes the first that is free, and the very first once that is.
+    pub former_ports: Vec<u16>,
     pub upnp: bool,
     pub datagrams: Option<Datagrams>,
     /// How long after the start it first uses Kademlia, unless it needs it sooner.
@@ -101,6 +101,10 @@ pub(crate) struct Network {
     incarnation: u64,
     listener: Option<ListenerId>,
     listen_address: SocketAddr,
+    /// Its usual port, while something else has that.
+    taken_port: Option<u16>,
+    /// The port that it took meanwhile, and still listens on.
+    spare_port: Option<u16>,
     sessions: Sessions,
     dials: HashMap<SocketAddr, Dial>,
     quic: Arc<Quic>,
@@ -139,6 +143,8 @@ impl Network {
             incarnation,
             listener: None,
             listen_address: listen,
+            taken_port: None,
+            spare_port: None,
             sessions: Sessions::new(max_queued_bytes),
             dials: HashMap::new(),
             quic,
@@ -155,8 +161,8 @@ impl Network {
             seconds,
             clock: settings.clock,
         };
-        let former = settings.former_port.filter(|_| listen.port() == 0).map(|port| SocketAddr::new(listen.ip(), port));
-        if former.is_none_or(|former| network.listen(former).is_err()) {
+        let former = if listen.port() == 0 { &settings.former_ports[..] } else { &[] };
+        if former.iter().all(|&port| network.listen(SocketAddr::new(listen.ip(), port)).is_err()) {
             network.listen(listen)?;
         }
         while network.listen_address.port() == 0 {
@@ -167,26 +173,41 @@ impl Network {
                 event => network.on_swarm_event(event),
             }
         }
+        let port = network.listen_address.port();
+        if let Some(&usual) = former.first().filter(|&&usual| usual != port) {
+            tracing::warn!(
+                "this peer's usual port, {usual}, is taken: it uses {port}, and {usual} too once that is free"
+            );
+            (network.taken_port, network.spare_port) = (Some(usual), Some(port));
+        }
         network.quic.open(network.listen_address);
         network.reach = Reach::new(settings.public_address.map(|public| match public.port() {
             0 => SocketAddr::new(public.ip(), network.listen_address.port()),
             _ => public,
         }));
         if settings.upnp {
-            network.port_mapping =
-                PortMapping::start(network.listen_address, network.reach.address().map(|given| given.port()));
+            let fixed_port = network.reach.address().map(|given| given.port());
+            network.port_mapping = PortMapping::start(network.listen_address, fixed_port, network.identity.key());
         }
         network.review_reach();
         Ok(network)
     }
 
     fn listen(&mut self, address: SocketAddr) -> io::Result<()> {
-        self.listen_address = address;
         self.listener = Some(self.swarm.listen_on(multiaddr(address)).map_err(|error| match error {
             TransportError::Other(error) => error,
             TransportError::MultiaddrNotSupported(_) => io::ErrorKind::Unsupported.into(),
         })?);
+        self.listen_address = address;
         Ok(())
+    }
+
+    /// Invitations, other peers' folders and the router's forward all name that port.
+    fn regain_usual_port(&mut self) {
+        if self.taken_port.is_some_and(|port| self.listen(SocketAddr::new(self.listen_address.ip(), port)).is_ok()) {
+            self.taken_port = None;
+            self.reach.doubt();
+        }
     }
 
     /// Asks for no call back, and so tells nobody of an address at which to dial it.
@@ -253,6 +274,7 @@ impl Network {
                 () = self.admission.news.notified() => self.spread_revocations(),
                 () = self.admission.row_digests.changed.notified() => self.send_row_digests(),
                 _ = self.seconds.tick() => {
+                    self.regain_usual_port();
                     self.review_members();
                     self.review_row_digests();
                     self.spread_evaluations();

@@ -11,6 +11,8 @@ use super::given_address::GivenAddress;
 
 pub(super) const FIRST_WAIT_SECONDS: u32 = 2;
 const LONGEST_WAIT_SECONDS: u32 = 300;
+/// The same for a peer that has been dialable, since the swarm may depend on it.
+const LONGEST_WAIT_ONCE_DIALLED_SECONDS: u32 = 15;
 /// An address that nobody has dialled for this long is tested again: routers restart, and forget what they forwarded.
 pub(super) const PROOF_LASTS_SECONDS: u32 = 20;
 /// An address that once worked is given up only after so many call backs have failed, since the fault may be a helper's.
@@ -23,6 +25,8 @@ pub(super) struct Reach {
     /// This takes the place of `address`, unless it is withdrawn.
     pub given: Option<GivenAddress>,
     has_declined: bool,
+    /// How far the widest address at which it has ever been dialled carries.
+    dialled_scope: Option<Scope>,
     /// How far the widest address of any member that it has met carries. Others come from there, and cannot use a narrower one.
     swarm_scope: Option<Scope>,
     /// Where this peer's own calls seem to come from, to the farthest of those that it has dialled.
@@ -82,8 +86,8 @@ impl Reach {
 
     /// Takes this for what is known, and counts attempts and failures from zero.
     fn settle(&mut self, address: Option<SocketAddr>, seen_as: Option<IpAddr>, in_doubt: bool) {
-        let Self { given, has_declined, swarm_scope, .. } = std::mem::take(self);
-        *self = Self { address, given, has_declined, swarm_scope, seen_as, in_doubt, ..Self::default() };
+        let Self { given, has_declined, dialled_scope, swarm_scope, .. } = std::mem::take(self);
+        *self = Self { address, given, has_declined, dialled_scope, swarm_scope, seen_as, in_doubt, ..Self::default() };
     }
 
     /// Whether it is known from farther away than at `ip`, or as far by IPv4, which more peers can dial than IPv6.
@@ -105,6 +109,7 @@ impl Reach {
 
     /// Somebody has got through at `address`.
     pub(super) fn dialled_at(&mut self, address: SocketAddr) {
+        self.dialled_scope = self.dialled_scope.max(Some(Scope::of(address.ip())));
         if let Some(given) = &mut self.given {
             given.dialled_at(address);
         }
@@ -152,7 +157,9 @@ impl Reach {
     pub(super) fn ask(&mut self) -> u32 {
         // An address that is announced and dead keeps others out of the round, so that doubt cannot be left to stand.
         let doublings = if self.address.is_some() { 0 } else { self.attempts.min(16) };
-        self.wait_seconds = (FIRST_WAIT_SECONDS << doublings).min(LONGEST_WAIT_SECONDS);
+        let was_dialable = self.dialled_scope >= self.seen_as.map(Scope::of);
+        let longest = if was_dialable { LONGEST_WAIT_ONCE_DIALLED_SECONDS } else { LONGEST_WAIT_SECONDS };
+        self.wait_seconds = (FIRST_WAIT_SECONDS << doublings).min(longest);
         self.attempts += 1;
         self.attempts - 1
     }
@@ -207,6 +214,21 @@ mod tests {
         reach.seen_as(at("[2001:db8::4]:9").ip());
         reach.call_back_failed();
         assert_eq!((reach.address(), reach.wants_call_back()), (Some(at("192.0.2.1:4001")), None));
+    }
+
+    #[test]
+    fn a_peer_that_was_dialable_goes_on_asking_several_times_a_minute() {
+        let mut reach = Reach::new(None);
+        reach.seen_as(at("192.0.2.1:9").ip());
+        reach.dialled_at(at("192.0.2.1:4001"));
+        let asked = (0..600).filter(|_| {
+            let asks = reach.wants_call_back().inspect(|_| _ = reach.ask()).is_some();
+            reach.call_back_failed();
+            reach.pass_second();
+            asks
+        });
+        assert_eq!(asked.filter(|second| *second >= 540).count(), 4);
+        assert_eq!(reach.address(), None);
     }
 
     #[test]

@@ -61,6 +61,9 @@ impl Network {
         }
         if has_moved {
             debug!(?address, "reachable");
+            if let Some(mapping) = &self.port_mapping {
+                mapping.proved.send_replace(address.map(|it| it.port()));
+            }
             routing::serve(&mut self.swarm.behaviour_mut().kademlia, address.is_some());
             self.sessions.events.push_back(NetEvent::Reachable(address));
         }

@@ -55,13 +55,19 @@ impl Record {
 
     /// Takes in the announcement of a peer that seems to be at `seen_at`, and forgets the oldest addresses.
     pub fn add(&mut self, announcement: &Announcement, seen_at: Option<SocketAddr>) {
-        let (list, new, most) = match announcement {
-            Announcement::Tested(addresses) => (&mut self.tested, &addresses[..], MAX_TESTED),
-            Announcement::Untested => (&mut self.untested, seen_at.as_slice(), MAX_UNTESTED),
+        let tested = match announcement {
+            Announcement::Tested(addresses) => &addresses[..],
+            Announcement::Untested => &[],
         };
-        list.retain(|old| !new.contains(old));
-        list.splice(..0, new.iter().copied());
-        list.truncate(most);
+        // A peer that is alone cannot find out that its tested address is no longer its own.
+        let moved_to = seen_at.filter(|seen| tested.first().is_none_or(|own| own.ip() != seen.ip()));
+        for (list, new, most) in
+            [(&mut self.tested, tested, MAX_TESTED), (&mut self.untested, moved_to.as_slice(), MAX_UNTESTED)]
+        {
+            list.retain(|old| !new.contains(old));
+            list.splice(..0, new.iter().copied());
+            list.truncate(most);
+        }
         self.untested.retain(|address| !self.tested.contains(address));
     }
 }
@@ -80,6 +86,15 @@ mod tests {
         record.add(&Announcement::Tested(vec![at(1)]), None);
         (2..100).for_each(|port| record.add(&Announcement::Untested, Some(at(port))));
         assert_eq!(Record::decode(&record.encode()).addresses(), [1, 99, 98, 97, 96].map(at));
+    }
+
+    #[test]
+    fn a_peer_that_the_dht_sees_elsewhere_than_at_its_tested_address_is_named_at_both() {
+        let (mut record, elsewhere) = (Record::default(), ([192, 0, 2, 2], 1).into());
+        record.add(&Announcement::Tested(vec![at(1)]), Some(at(2)));
+        assert_eq!(record.addresses(), [at(1)]);
+        record.add(&Announcement::Tested(vec![at(1)]), Some(elsewhere));
+        assert_eq!(record.addresses(), [at(1), elsewhere]);
     }
 
     #[test]

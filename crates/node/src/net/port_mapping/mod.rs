@@ -7,10 +7,10 @@ mod upnp;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use swarmstep_protocol::Scope;
+use swarmstep_protocol::{PeerKey, Scope};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::{debug, info};
 
 use self::pcp::Pcp;
@@ -24,6 +24,8 @@ const LEASE_SECONDS: u32 = 600;
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_secs(5);
 const LONGEST_RETRY: Duration = Duration::from_secs(600);
+/// A router that was switched on with the machine takes no longer to start.
+const ROUTERS_START: Duration = Duration::from_secs(300);
 
 #[derive(Debug, thiserror::Error)]
 enum MappingError {
@@ -48,12 +50,15 @@ struct Request {
     listen: SocketAddr,
     /// The outside port, if no other will do.
     fixed_port: Option<u16>,
+    owner: PeerKey,
 }
 
 /// A task that keeps a port forwarded for as long as it can.
 pub(super) struct PortMapping {
     /// The router's outside address and the port on it, while there is one.
     pub outside: watch::Receiver<Option<SocketAddr>>,
+    /// The port at which this peer is known to be dialable.
+    pub proved: watch::Sender<Option<u16>>,
     stop: oneshot::Sender<()>,
     task: JoinHandle<()>,
 }
@@ -61,20 +66,21 @@ pub(super) struct PortMapping {
 impl PortMapping {
     /// Forwards a port to `listen`: `fixed_port`, if that is given. `None` if the environment forbids it, or no router
     /// could reach that address.
-    pub(super) fn start(listen: SocketAddr, fixed_port: Option<u16>) -> Option<Self> {
+    pub(super) fn start(listen: SocketAddr, fixed_port: Option<u16>, owner: PeerKey) -> Option<Self> {
         if listen.ip().is_loopback() || std::env::var_os(SWITCH).is_some_and(|value| value == "0") {
             return None;
         }
         let ((told, outside), (stop, stopped)) = (watch::channel(None), oneshot::channel());
+        let (proved, proof) = watch::channel(None);
         let task = tokio::spawn(async move {
             let (mut pcp, mut upnp) = Default::default();
             tokio::select! {
-                () = keep(Request { listen, fixed_port }, &mut pcp, &mut upnp, told) => {}
+                () = keep(Request { listen, fixed_port, owner }, &mut pcp, &mut upnp, told, proof) => {}
                 _ = stopped => {}
             }
             tokio::join!(pcp.remove(), upnp.remove());
         });
-        Some(Self { outside, stop, task })
+        Some(Self { outside, proved, stop, task })
     }
 
     /// Has the router close the port again.
@@ -84,8 +90,14 @@ impl PortMapping {
     }
 }
 
-async fn keep(request: Request, pcp: &mut Pcp, upnp: &mut Upnp, told: watch::Sender<Option<SocketAddr>>) {
-    let (mut retry, mut by_upnp) = (FIRST_RETRY, false);
+async fn keep(
+    request: Request,
+    pcp: &mut Pcp,
+    upnp: &mut Upnp,
+    told: watch::Sender<Option<SocketAddr>>,
+    proved: watch::Receiver<Option<u16>>,
+) {
+    let (began, mut has_granted, mut by_upnp) = (Instant::now(), false, false);
     loop {
         // What worked last is tried first, since another protocol would get another port.
         let mut outside = None;
@@ -99,11 +111,37 @@ async fn keep(request: Request, pcp: &mut Pcp, upnp: &mut Upnp, told: watch::Sen
         if told.send_if_modified(|old| std::mem::replace(old, outside) != outside) {
             outside.inspect(|it| info!("the router has agreed to forward port {} to this machine", it.port()));
         }
-        sleep(if outside.is_some() { RENEW_EVERY } else { retry }).await;
-        retry = if outside.is_some() { FIRST_RETRY } else { LONGEST_RETRY.min(2 * retry) };
+        has_granted |= outside.is_some();
+        let Some(port) = outside.map(|it| it.port()) else {
+            sleep(retry_after(began.elapsed(), has_granted)).await;
+            continue;
+        };
+        sleep(RENEW_EVERY / 2).await;
+        // Nobody knows of another port than its own until a call has come through. Its own may be free by now.
+        if port != request.fixed_port.unwrap_or(request.listen.port()) && *proved.borrow() != Some(port) {
+            tokio::join!(pcp.remove(), upnp.remove());
+        } else {
+            sleep(RENEW_EVERY / 2).await;
+        }
     }
+}
+
+/// Only a router that has never granted a port is asked ever more rarely.
+fn retry_after(since_start: Duration, has_granted: bool) -> Duration {
+    if has_granted { FIRST_RETRY } else { since_start.saturating_sub(ROUTERS_START).clamp(FIRST_RETRY, LONGEST_RETRY) }
 }
 
 fn public(outside: IpAddr) -> Result<IpAddr, MappingError> {
     if Scope::of(outside) == Scope::World { Ok(outside) } else { Err(MappingError::Nested(outside)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_router_that_may_be_starting_is_asked_again_within_seconds() {
+        let wait = |seconds, has_granted| retry_after(Duration::from_secs(seconds), has_granted).as_secs();
+        assert_eq!([wait(200, false), wait(86_400, true), wait(86_400, false)], [5, 5, 600]);
+    }
 }

@@ -5,7 +5,8 @@ use std::num::NonZeroU16;
 use std::time::Duration;
 
 use crab_nat::InternetProtocol::{self, Tcp, Udp};
-use crab_nat::{PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig, natpmp};
+use crab_nat::{PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig, VersionCode, natpmp, pcp};
+use swarmstep_protocol::PeerKey;
 use tracing::debug;
 
 use super::{LEASE_SECONDS, MappingError, Request, public};
@@ -35,7 +36,7 @@ impl Pcp {
             mapping.renew().await.map_err(MappingError::failed)?;
         }
         if self.held.is_empty() {
-            self.held.push(add(request.listen, Tcp, request.fixed_port.unwrap_or(request.listen.port())).await?);
+            self.held.push(add(request, Tcp, request.fixed_port.unwrap_or(request.listen.port())).await?);
         }
         let (port, gateway) = (self.held[0].external_port(), self.held[0].gateway());
         let ip = public(match self.held[0].mapping_type() {
@@ -48,7 +49,7 @@ impl Pcp {
             return Err(MappingError::Taken);
         }
         if self.held.len() == 1 {
-            let for_udp = add(request.listen, Udp, port.get()).await;
+            let for_udp = add(request, Udp, port.get()).await;
             self.held.extend(for_udp.inspect_err(|error| debug!("only TCP is forwarded: {error}")));
         }
         if let Some(useless) = self.held.pop_if(|for_udp| for_udp.external_port() != port) {
@@ -66,7 +67,11 @@ impl Pcp {
     }
 }
 
-async fn add(listen: SocketAddr, protocol: InternetProtocol, port: u16) -> Result<PortMapping, MappingError> {
+async fn add(
+    Request { listen, owner, .. }: Request,
+    protocol: InternetProtocol,
+    port: u16,
+) -> Result<PortMapping, MappingError> {
     let router = tokio::task::spawn_blocking(default_router).await.ok().flatten().ok_or(MappingError::NoRoute)?;
     // A router forwards only to the address that asks.
     let listens_at = |ip: &IpAddr| listen.ip().is_unspecified() || listen.ip() == *ip;
@@ -74,7 +79,18 @@ async fn add(listen: SocketAddr, protocol: InternetProtocol, port: u16) -> Resul
     let (own, inside) = own.zip(NonZeroU16::new(listen.port())).ok_or(MappingError::NoRoute)?;
     let (external_port, lifetime_seconds) = (NonZeroU16::new(port), Some(LEASE_SECONDS));
     let options = PortMappingOptions { external_port, lifetime_seconds, timeout_config: PATIENCE };
-    PortMapping::new(router.into(), own, protocol, inside, options).await.map_err(MappingError::failed)
+    let request = pcp::BaseMapRequest::new(router.into(), own, protocol, inside);
+    match pcp::port_mapping(request, Some(nonce_of(owner)), None, options).await {
+        Err(pcp::Failure::UnsupportedVersion(VersionCode::NatPmp)) => {
+            natpmp::port_mapping(router.into(), protocol, inside, options).await.map_err(MappingError::failed)
+        }
+        answer => answer.map_err(MappingError::failed),
+    }
+}
+
+/// A router renews or closes a mapping only for its nonce, so that must outlast a failed renewal and a kill.
+fn nonce_of(owner: PeerKey) -> pcp::Nonce {
+    std::array::from_fn(|index| u32::from_le_bytes(owner.0.as_chunks().0[index]))
 }
 
 fn default_router() -> Option<Ipv4Addr> {

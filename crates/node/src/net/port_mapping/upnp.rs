@@ -30,7 +30,10 @@ pub(super) struct Upnp {
 
 impl Upnp {
     /// Searches afresh each time, since the machine may have moved and a restarted router listens elsewhere.
-    pub(super) async fn renew(&mut self, Request { listen, fixed_port }: Request) -> Result<SocketAddr, MappingError> {
+    pub(super) async fn renew(
+        &mut self,
+        Request { listen, fixed_port, .. }: Request,
+    ) -> Result<SocketAddr, MappingError> {
         let gateway = search_gateway(SearchOptions::default()).await.map_err(MappingError::failed)?;
         let outside = public(gateway.get_external_ip().await.map_err(MappingError::failed)?)?;
         let bound = Some(listen.ip()).filter(|ip| !ip.is_unspecified());
@@ -52,8 +55,8 @@ impl Upnp {
         Err(MappingError::Taken)
     }
 
-    pub(super) async fn remove(self) {
-        let Some((gateway, port)) = self.held else { return };
+    pub(super) async fn remove(&mut self) {
+        let Some((gateway, port)) = self.held.take() else { return };
         for protocol in [TCP].into_iter().chain(self.holds_udp.then_some(UDP)) {
             if let Err(error) = gateway.remove_port(protocol, port).await {
                 debug!("the router would not close port {port}: {error}");

@@ -134,3 +134,20 @@ async fn a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has
     after_a_check(&peer).await;
     assert!(after_a_check(&peer).await == Some(new.address), "known issue LATE 45: it keeps the old one");
 }
+
+#[tokio::test]
+async fn a_peer_whose_usual_port_was_taken_answers_at_both_once_that_is_free() {
+    // No other test has a socket at this address, so none can take the port.
+    let holder = std::net::TcpListener::bind("127.0.13.1:0").unwrap();
+    let usual = holder.local_addr().unwrap();
+    let peer =
+        Host::with(Settings { listen: (usual.ip(), 0).into(), former_ports: vec![usual.port()], ..settings() }).await;
+    assert_ne!(peer.address, usual);
+    drop(holder);
+    peer.until(move |network| network.listen_address() == usual).await;
+    for address in [usual, peer.address] {
+        let mut caller = Host::new().await;
+        caller.greet(address);
+        assert!(matches!(caller.news().await, Met(contact) if contact.id == peer.id));
+    }
+}

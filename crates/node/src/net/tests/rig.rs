@@ -65,7 +65,7 @@ pub fn settings_of(identity: Identity, run: &str, name: &str, version: u32) -> S
         incarnation: rand::random(),
         listen: any_port(),
         public_address: None,
-        former_port: None,
+        former_ports: Vec::new(),
         upnp: false,
         datagrams: Some(transport::udp()),
         routing_wait_seconds: 0,
