@@ -373,7 +373,7 @@ fn older_releases_are_told_that_a_charter_with_muon_is_of_a_newer_format() {
         charter.clauses.version = 0;
         (with_version, charter.folder_format())
     };
-    assert_eq!(["adamw", "muon"].map(needs), [(6, 3), (6, 5)]);
+    assert_eq!(["adamw", "muon"].map(needs), [(7, 3), (7, 5)]);
 }
 
 #[test]
