@@ -19,10 +19,11 @@ unless the recipe says `change_settings = true`. Taking the export's values in s
 
 `export` takes the run's newest list from its folder and from the peers, by a new request that needs no quorum. Amendments that began while the run stayed at that state, as in a pause or at a rollback, are in force.
 Later ones are listed as pending. If a peer has more than it shows, the file says so, and `init` refuses that too.
+A file also says how many amendments were known, and `export --follow` writes its newest again when the run has more.
 
 ## Tests
 
-`a_small_run_ends_its_follower_and_is_resumed_only_with_its_amended_settings` and `every_export_has_the_amendments_that_were_made_in_a_pause`, in crates/cli/tests/organiser/amendments.rs.
+`a_small_run_ends_its_follower_and_is_resumed_only_with_its_amended_settings`, `a_followers_last_file_has_the_amendments_that_were_made_in_a_pause` and `every_export_has_the_amendments_that_were_made_in_a_pause`, in crates/cli/tests/organiser/amendments.rs.
 
 ## Cost, and what is left
 

@@ -84,8 +84,8 @@ pub struct Fetched {
     pub seal: Seal,
     /// The amendments under which the run goes on from this state. Some may have come after its seal.
     pub course: Course,
-    /// False if a peer has more amendments, and has not shown them.
-    pub has_all_amendments: bool,
+    /// All the amendments that were heard of.
+    pub amendments: KnownAmendments,
     /// The chunks. Those that were not asked for may be empty.
     pub state: Vec<Chunk>,
     /// See [`StateCopy::is_saved`].
@@ -224,7 +224,7 @@ impl Visit {
                 let known = self.amendments()?;
                 return Ok(Fetched {
                     course: known.course_after(&charter, &seal, &first.body, &last.body),
-                    has_all_amendments: known.is_whole(),
+                    amendments: known,
                     charter,
                     seal,
                     state,
@@ -580,7 +580,7 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     let first = log.first_anchor().clone();
     Ok(Fetched {
         course: amendments.course_after(&charter, &seal, &first.body, anchor),
-        has_all_amendments: true,
+        amendments,
         charter,
         seal,
         state,

@@ -82,6 +82,11 @@ impl Destination {
         self.number("era")
     }
 
+    /// How many amendments had been heard of when the export at `path` was written.
+    pub fn amendments_in(path: &Path) -> u64 {
+        Self { path: path.into() }.number("amendments").unwrap_or(0)
+    }
+
     fn number(&self, key: &str) -> Option<u64> {
         self.header().ok()?.split_once(&format!("\"swarmstep.{key}\":\""))?.1.split_once('"')?.0.parse().ok()
     }
@@ -94,11 +99,14 @@ impl Destination {
 
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.
     pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
-        let Fetched { charter, seal, state, first, .. } = fetched;
+        let Fetched { charter, seal, state, first, amendments, .. } = fetched;
         let epoch = seal.epoch.max(charter.clauses.first_epoch);
         let mut metadata = facts(charter.id(), &charter.model, (epoch, seal.closed), seal.hash(), seal.state_root());
         metadata.insert("swarmstep.era".into(), first.body.id.era.to_string());
         metadata.insert(SETTINGS_KEY.into(), serde_json::json!(InForce::after(fetched)).to_string());
+        if let count @ 1.. = amendments.count.max(amendments.newest.list().len()) {
+            metadata.insert("swarmstep.amendments".into(), count.to_string());
+        }
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }

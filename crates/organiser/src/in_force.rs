@@ -25,7 +25,7 @@ pub(crate) struct InForce {
 impl InForce {
     /// Those of the update after a state.
     pub fn after(fetched: &Fetched) -> Self {
-        let Fetched { charter, seal, course, has_all_amendments, run_epoch, .. } = fetched;
+        let Fetched { charter, seal, course, amendments, run_epoch, .. } = fetched;
         let (settings, model) = (course.settings(charter, seal.closed + 1), &charter.model);
         let firsts = BTreeMap::from_iter(model.trained().iter().rev().map(|tensor| (tensor.group, &tensor.name)));
         let rate = |group: usize| settings.schedule.peak_rate * model.groups()[group].rate_scale;
@@ -37,8 +37,8 @@ impl InForce {
         };
         let pending = BTreeSet::from_iter(course.pending().filter(would_be_missed).map(|it| it.from.0));
         Self {
-            is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty() || !has_all_amendments,
-            lacks_amendments: !has_all_amendments,
+            is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty() || !amendments.is_whole(),
+            lacks_amendments: !amendments.is_whole(),
             keys: keys(settings),
             rates: firsts.into_iter().map(|(group, name)| (name.clone(), rate(group))).collect(),
             pending,

@@ -3,7 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use swarmstep_node::disk::{identity_from, keep_all_seals, make_portable_founder, public_key, write_first_weights};
+use swarmstep_node::disk::{
+    FolderError, IDENTITY_FILE, UNFINISHED, identity, identity_from, keep_all_seals, make_portable_founder, public_key,
+    sync_name, write_first_weights,
+};
 use swarmstep_node::office::{FIRST_PEER_FOLDER, KEY_FILE, OWN_NAME, Office, OfficeError};
 use swarmstep_node::trust::Place;
 use swarmstep_protocol::Charter;
@@ -43,15 +46,17 @@ pub enum InitError {
     Recipe(#[from] RecipeError),
     #[error(transparent)]
     Office(#[from] OfficeError),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
     #[error("{0} is there already: give the new run a folder of its own")]
     Taken(PathBuf),
-    #[error("cannot write the first weights in {folder} ({cause}): put that right, and begin again in a new folder")]
+    #[error("cannot write the first weights in {folder} ({cause}): put that right, and run this again")]
     Weights { folder: PathBuf, cause: checkpoint::Error },
 }
 
 /// Makes in `folder` the run that the TOML file `recipe` describes. Its invitations will name `peers`, unless told
 /// otherwise. If the file or its weights are refused, nothing is written. `wants_dht` is asked if the file has no
-/// `rendezvous`.
+/// `rendezvous`. If an earlier call has made the key and not the first peer's folder, this finishes that run.
 pub fn init(
     recipe: &Path,
     folder: &Path,
@@ -59,7 +64,10 @@ pub fn init(
     wants_dht: impl FnOnce() -> bool,
 ) -> Result<Founded, InitError> {
     let (key_file, first_peer) = (folder.join(KEY_FILE), folder.join(FIRST_PEER_FOLDER));
-    if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
+    // It gets its name last, so no peer is started from half a folder.
+    let unfinished = first_peer.with_extension(UNFINISHED);
+    let was_interrupted = unfinished.join(IDENTITY_FILE).exists() && !first_peer.exists();
+    if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists() && !was_interrupted) {
         return Err(InitError::Taken(taken.clone()));
     }
     let Recipe {
@@ -72,18 +80,26 @@ pub fn init(
         fixed_by_weights,
         volunteers,
     } = Recipe::load(recipe)?;
+    let begun = was_interrupted.then(|| Office::open(folder)).transpose()?;
     let secret = rand::random();
-    charter.founder = public_key(secret);
+    charter.founder = if was_interrupted { identity(&unfinished)? } else { public_key(secret) };
     charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
-    charter.clauses.rendezvous = rendezvous.unwrap_or_else(wants_dht);
+    let answered = begun.as_ref().map(|office| office.charter().charter().clauses.rendezvous);
+    charter.clauses.rendezvous = rendezvous.or(answered).unwrap_or_else(wants_dht);
     let charter = Arc::new(charter);
-    let office = Office::found(folder, charter.clone(), peers)?;
-    identity_from(&first_peer, secret).map_err(OfficeError::from)?;
-    office.prepare_peer(&first_peer, &OWN_NAME.parse().expect("it is a plain word"))?;
-    let starts_in_place = make_portable_founder(&first_peer).map_err(OfficeError::from)?;
-    keep_all_seals(&first_peer).map_err(OfficeError::from)?;
-    write_first_weights(&first_peer, &charter.model, &initial_state)
-        .map_err(|cause| InitError::Weights { folder: first_peer.clone(), cause })?;
+    let office = match begun {
+        Some(office) if may_finish(&office, &charter, peers)? => office,
+        Some(_) => return Err(InitError::Taken(key_file)),
+        None => Office::found(folder, charter.clone(), peers)?,
+    };
+    identity_from(&unfinished, secret)?;
+    office.prepare_peer(&unfinished, &OWN_NAME.parse().expect("it is a plain word"))?;
+    keep_all_seals(&unfinished)?;
+    write_first_weights(&unfinished, &charter.model, &initial_state)
+        .map_err(|cause| InitError::Weights { folder: unfinished.clone(), cause })?;
+    let starts_in_place = make_portable_founder(&unfinished)?;
+    let named = std::fs::rename(&unfinished, &first_peer).and_then(|()| sync_name(&first_peer));
+    named.map_err(|cause| FolderError::Io { path: first_peer.clone(), cause })?;
     Ok(Founded {
         charter,
         resumed,
@@ -95,4 +111,10 @@ pub fn init(
         first_peer,
         starts_in_place,
     })
+}
+
+/// Whether an office was made for this very run. A copy of it must not make a second first voter.
+fn may_finish(office: &Office, charter: &Charter, peers: &[Place]) -> Result<bool, OfficeError> {
+    let is_same = office.charter().charter().id() == charter.id() && office.peers_or(&[]).unwrap_or_default() == peers;
+    Ok(is_same && office.knows_all_orders()?)
 }

@@ -65,7 +65,10 @@ impl Command {
         // Two runs, or two histories of one, may share an epoch.
         let path = |saved: Rank| self.file.join(format!("epoch-{:09}-{:.8}.safetensors", saved.epoch.0, saved.seal));
         let (mut visit, _folder) = self.visit(&[&self.peers[..], &seen.places].concat())?;
-        let next = visit.next_saved(|saved| !path(saved).exists())?;
+        let next = visit.next_saved(|saved, amendments| {
+            // A file's settings are out of date if the run has been amended since.
+            !path(saved).exists() || amendments > 0 && Destination::amendments_in(&path(saved)) < amendments as u64
+        })?;
         seen.has_met_swarm = true;
         if let places @ [_, ..] = &visit.places_in_reach()[..] {
             seen.places = places.into();

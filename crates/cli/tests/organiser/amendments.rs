@@ -212,8 +212,11 @@ fn survivor_of_a_scheduled_amendment() -> (Run, Helper, u64) {
     let (run, [first, ada, ben], trainer, _) = swarm("");
     name_in_office(&run, &first);
     drop(ada);
+    // In a pause it is sealed at once, though the trainer stands still.
+    run.succeed("amend --dir office --pause --yes");
     let from = trainer.seals().pop().unwrap().epoch.0 + 12;
     run.succeed(&format!("amend --dir office --lr 0.25 --from {from} --yes"));
+    run.succeed("amend --dir office --resume --yes");
     let reached = trainer.until(|seal| seal.epoch.0 >= from);
     drop((first, ben, trainer));
     let ada = run.start("ada", "");
@@ -288,4 +291,22 @@ fn an_amendment_that_was_signed_and_not_delivered_is_finished_by_the_same_comman
     assert!(run.succeed("amend --dir office --end --yes").contains("Confirmed by a quorum"));
     assert!(run.succeed("amend --dir office").contains("and is ended"));
     run.attempt("amend --dir office --end --yes").assert_refused("has those settings already");
+}
+
+#[test]
+fn a_followers_last_file_has_the_amendments_that_were_made_in_a_pause() {
+    let (run, helpers, trainer, steps) = swarm("");
+    name_in_office(&run, &helpers[0]);
+    trainer.until(|seal| seal.closed == steps + 1);
+    run.succeed("amend --dir office --pause --yes");
+    run.wait_until_saved("ada", steps + 1);
+    let mut follower = Program::start(run.command("export exports --follow --dir ada"));
+    follower.says("the saved checkpoint of epoch");
+    run.succeed("amend --dir office --lr 0.125 --end --yes");
+    assert!(follower.ends().success());
+
+    let exports = fs::read_dir(run.path("exports")).unwrap().map(|entry| entry.unwrap().path());
+    fs::copy(exports.max().unwrap(), run.path("first.safetensors")).unwrap();
+    fs::write(run.path("next.toml"), format!("resume = true\n{RECIPE}")).unwrap();
+    run.attempt("init next.toml --dir next").assert_refused("change_settings");
 }

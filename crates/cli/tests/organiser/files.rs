@@ -149,3 +149,23 @@ fn join_ends_though_it_cannot_clear_its_port_from_a_disk_that_hangs() {
     first.program.signal(Signal::SIGTERM);
     assert!(first.program.ends().success());
 }
+
+#[test]
+fn an_init_that_fails_leaves_no_first_peer_and_is_finished_by_the_same_command() {
+    let run = Run::describe(RECIPE);
+    let init = "init run.toml --dir office";
+    // Only the weights are over this limit on a file's size.
+    shell(&run, &format!("ulimit -c 0; ulimit -f 200; ! '{}' {init}", env!("CARGO_BIN_EXE_swarmstep")));
+    assert!(!run.path("office/first-peer").exists());
+    let key = fs::read(run.path("office/organiser.key")).unwrap();
+    fs::write(run.path("other.toml"), RECIPE.replace("'test'", "'other'")).unwrap();
+    shell(&run, "cp -r office copy");
+    for other in ["init other.toml --dir office", &format!("{init} --peer 127.0.0.1:1"), "init run.toml --dir copy"] {
+        run.attempt(other).assert_refused("is there already");
+    }
+    run.succeed(init);
+    run.attempt(init).assert_refused("is there already");
+    assert_eq!(fs::read(run.path("office/organiser.key")).unwrap(), key);
+    let first = run.start("office/first-peer", "");
+    Training::join(&run, &first).until(|seal| seal.closed == 1);
+}

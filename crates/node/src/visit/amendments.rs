@@ -35,7 +35,8 @@ impl KnownAmendments {
         }
     }
 
-    pub(super) fn is_whole(&self) -> bool {
+    /// False if a peer has more, and has not shown them.
+    pub fn is_whole(&self) -> bool {
         self.newest.list().len() >= self.count
     }
 

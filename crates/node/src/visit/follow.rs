@@ -35,8 +35,8 @@ impl Visit {
         self.visitor.addresses_in_reach().take(MAX_PLACES).map(Place::from).collect()
     }
 
-    /// Waits until the newest saved checkpoint is one that `is_wanted`, or none can follow.
-    pub fn next_saved(&mut self, is_wanted: impl Fn(Rank) -> bool) -> Result<Next, FetchError> {
+    /// Waits until the newest saved checkpoint is one that `is_wanted` with so many amendments in the run, or none can follow.
+    pub fn next_saved(&mut self, is_wanted: impl Fn(Rank, usize) -> bool) -> Result<Next, FetchError> {
         let (clock, mut heard_at, mut ended) = (self.clock, self.clock.now(), None);
         let next = self.until(|visitor| {
             let (now, end) = (clock.now(), visitor.run_end());
@@ -50,7 +50,7 @@ impl Visit {
             let is_silent = now - heard_at > SILENCE;
             let has_asked = end != RunEnd::Unknown || visitor.is_deserted() || is_silent;
             Some(Ok(match (visitor.saved(), ended) {
-                (Some(checkpoint), _) if is_wanted(checkpoint) => {
+                (Some(checkpoint), _) if is_wanted(checkpoint, visitor.amendments_in_reach()) => {
                     has_asked.then(|| Next::Saved { checkpoint, is_last: is_last(checkpoint) })?
                 }
                 (Some(saved), _) if is_last(saved) => Next::Ended,
