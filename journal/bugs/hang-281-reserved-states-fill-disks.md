@@ -1,6 +1,6 @@
 # HANG 281: a rollback that is interrupted can fill the holders' disks
 
-**Open.** It came with the fix of [LOST 100](lost-100-late-rollback.md). No fix has been tried.
+**Narrowed.** An interrupted command leaves no state behind. A blackout or a long cut among the holders, in the second in which the delivery begins, still can. It came with the fix of [LOST 100](lost-100-late-rollback.md).
 
 ## How it showed
 
@@ -8,12 +8,30 @@ An independent test of the organiser's orders pressed Ctrl-C after the peers had
 
 ## Cause
 
-A reservation ends only when the log has that order or a later one, whatever the room.
+The request to copy a state also reserved it, and a reservation ends only when the log has that order or a later one.
+
+## Fix
+
+Copying and reserving are now two requests (`storage/reserve.rs`). `Prepare` makes the copies, which lapse a minute after the last request. No order takes force on their word.
+`Enact` is sent only when the delivery begins. Each holder that gets it reserves the state, asks the others, and takes the order itself once enough have reserved it, so the command and the lender may both go.
+A delivery that begins after the copies have lapsed finds no keepers, and has no effect.
+
+| option | why not |
+| --- | --- |
+| Let a reservation lapse, and refuse its order afterwards | A peer that took the order in time and went off would be on another log for good, and voters who never heard of the lapse would follow it |
+| A deadline in the signed order | The order is signed before the copying, which may take hours |
 
 ## Tests
 
-`a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks`, in `crates/protocol/tests/hostile/rollbacks.rs`, is expected to fail.
+In `crates/protocol/tests/hostile/rollbacks.rs`: `a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks`, `an_order_that_is_delivered_after_its_copies_have_lapsed_has_no_effect` and
+`the_holders_finish_a_rollback_whose_visitor_and_lender_go_as_its_delivery_begins`.
+
+## Cost
+
+Three new messages, and one more round trip before an order takes force. In a run that is still at version 3001 the holders reserve at once, as before.
 
 ## What is left
 
-Let a reservation lapse, in such a way that its order then has no effect.
+A holder presses an order for a minute, and keeps it only in memory. If it has reserved the state, and is restarted or cut off before anybody has heard of enough reservations, the state stays until the next order.
+It cannot tell that from a run in which another peer has taken the order and gone off. To press for ever would free the room, but could roll the run back weeks later.
+`a_blackout_just_after_the_holders_have_reserved_a_state_leaves_that_on_no_disk` is expected to fail.

@@ -30,8 +30,8 @@ In `crates/protocol/tests/hostile/rollbacks.rs`: `an_order_is_given_to_nobody_on
 
 ## Cost, and what is left
 
-A rollback takes two short looks more. The copying happened after the order before, and now happens before it. A rollback that is given up after signing leaves one state on each holder until the next order,
-and a hostile holder could still deliver it. In a run that is still at version 3000 nothing is copied, and a peer of that version keeps the state only while it lends it.
+A rollback takes two short looks more. The copying happened after the order before, and now happens before it. The copies of a rollback that is given up before its delivery [now lapse](hang-281-reserved-states-fill-disks.md).
+A hostile holder could still deliver it. In a run that is still at version 3000 nothing is copied, and a peer of that version keeps the state only while it lends it.
 
 ## Attacks
 

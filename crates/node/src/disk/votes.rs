@@ -195,8 +195,8 @@ impl Votes {
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
     pub(crate) fn write(&mut self, votes: &VoteFile, handovers: &[Anchor]) -> Result<(), FolderError> {
         raise_format_for(&self.folder, handovers.iter().chain(votes.newest()))?;
-        if votes.has_reservation() {
-            format::raise(&self.folder, 6)?;
+        if let Some(format) = votes.format_of_records() {
+            format::raise(&self.folder, format)?;
         }
         if !handovers.is_empty() {
             let path = self.folder.join(HANDOVERS_FILE);

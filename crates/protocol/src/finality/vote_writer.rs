@@ -81,7 +81,7 @@ impl FileWriter {
     }
 
     pub fn synced_records(&self) -> Option<&Records> {
-        self.synced.as_ref().map(|file| &file.records)
+        self.synced.as_ref().filter(|_| !self.is_failing()).map(|file| &file.records)
     }
 
     pub fn set_records(&mut self, cx: &mut Context, records: &Records) {

@@ -26,4 +26,6 @@ pub(crate) enum Record {
     Undone,
     /// It is the floor of a signed order of this era, and stays until the log has that order or a later one.
     Reserved { era: u64 },
+    /// This peer has not signed for it and has no use for it, but others may have saved it. It is kept while there is room.
+    Spare,
 }

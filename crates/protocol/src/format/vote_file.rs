@@ -49,9 +49,14 @@ impl VoteFile {
         self.saved
     }
 
-    /// Whether it reserves a checkpoint for an order. No format before 6 has such a record.
-    pub fn has_reservation(&self) -> bool {
-        self.records.values().any(|record| matches!(record, Record::Reserved { .. }))
+    /// The format that a folder needs for these records, if not every format has them.
+    pub fn format_of_records(&self) -> Option<u32> {
+        let format = |record: &Record| match record {
+            Record::Reserved { .. } => Some(6),
+            Record::Spare => Some(7),
+            _ => None,
+        };
+        self.records.values().filter_map(format).max()
     }
 
     /// Whether it is the file of the only voter, so that any copy of it could make anchors with nobody's help.

@@ -5,10 +5,11 @@ use std::time::Duration;
 use super::Peer;
 use super::lender::Sources;
 use crate::runtime::detour::Detours;
+use crate::storage::Demand;
 use crate::types::ids::{PeerId, RoundId};
 use crate::types::payload::Payload;
 use crate::types::time::ms;
-use crate::wire::message::{Label, Lag, Message, Notice, RoundMessage, Ticket, Visit, encoded_len};
+use crate::wire::message::{Label, Lag, Message, Notice, Reserve, RoundMessage, Ticket, Visit, encoded_len};
 use crate::wire::note::Refusal;
 
 /// A message for another round waits this long for this peer to get there. Then one of the two is out of step.
@@ -93,13 +94,17 @@ impl Peer {
 
     fn on_visit(&mut self, from: PeerId, visit: Visit) {
         let cx = &mut self.cx;
-        match visit {
-            Visit::Reserve(request) => {
-                if let Err(reason) = self.checkpoints.on_reserve(cx, &mut self.exchange, from, *request) {
-                    cx.refuse(Some(from), reason);
-                }
+        let mut reserve = |request: Box<Reserve>, demand| {
+            if let Err(reason) = self.checkpoints.on_reserve(cx, &mut self.exchange, from, *request, demand) {
+                cx.refuse(Some(from), reason);
             }
-            Visit::Reserved(answer) => self.checkpoints.on_reserved(cx, from, answer),
+        };
+        match visit {
+            Visit::Prepare(request) => reserve(request, Demand::Prepare),
+            Visit::Reserve(request) => reserve(request, Demand::Reserve),
+            Visit::Enact(request, copies) => reserve(request, Demand::Enact { copies }),
+            Visit::Prepared(answer) => self.checkpoints.on_reserved(cx, from, answer, false),
+            Visit::Reserved(answer) => self.checkpoints.on_reserved(cx, from, answer, true),
             visit => {
                 let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
                 let (replica, checkpoints, lobby) = (&self.replica, &self.checkpoints, &self.lobby);

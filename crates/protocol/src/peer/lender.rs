@@ -116,7 +116,10 @@ impl Lender {
             | Visit::Loan(_)
             | Visit::Recalled(_)
             | Visit::Reserve(_)
-            | Visit::Reserved(_) => cx.refuse(Some(from), Refusal::Malformed),
+            | Visit::Reserved(_)
+            | Visit::Prepare(_)
+            | Visit::Prepared(_)
+            | Visit::Enact(..) => cx.refuse(Some(from), Refusal::Malformed),
         }
     }
 

@@ -30,6 +30,7 @@ use self::archive::Archive;
 use self::journal::Journal;
 use self::records::Outlook;
 use self::repair::Copies;
+pub(crate) use self::reserve::Demand;
 use self::reserve::Reservation;
 use self::resume::Resume;
 use self::scrub::Checks;

@@ -69,7 +69,7 @@ impl Record {
             Self::Superseded => self,
             _ if log.saved() == Some(anchor.floor) && is_before_floor() => Self::Superseded,
             Self::SetAside if backed && in_tip == Some(true) => Self::MaybeSaved,
-            Self::SetAside | Self::Undone => self,
+            Self::SetAside | Self::Undone | Self::Spare => self,
             // The organiser has agreed to lose only what it was told of.
             Self::MaybeSaved if (seal.epoch > order.reached || log.was_order_partial()) && is_undone() => {
                 Self::SetAside

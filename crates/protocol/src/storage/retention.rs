@@ -29,6 +29,7 @@ impl Checkpoints {
     /// Whether an order that may yet come has it as its floor.
     pub(super) fn is_reserved(&self, rank: Rank) -> bool {
         matches!(self.record(rank), Some(Record::Reserved { .. }))
+            || self.reservation.as_ref().is_some_and(|it| it.is_of(rank))
     }
 
     /// Whether a log that old disks have forked may have saved it.

@@ -62,6 +62,19 @@ fn reserve(swarm: &mut Swarm, visitor: &mut Visitor, order: &Anchor) -> usize {
     until(swarm, SEAT, visitor, |visitor| visitor.copies())
 }
 
+fn says(letter: &Letter, variant: &str) -> bool {
+    matches!(&letter.message, Message::Visit(visit) if format!("{visit:?}").starts_with(variant))
+}
+
+/// Begins the delivery, and lets nobody hear that the others have reserved the state.
+fn deliver_unanswered(swarm: &mut Swarm, visitor: &mut Visitor, order: &Anchor) {
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| !says(it, "Reserved")));
+    visitor.deliver(order.clone());
+    let mut ticks = 0..30;
+    until(swarm, SEAT, visitor, |_| ticks.next().is_none().then_some(()));
+    assert!(swarm.peers().all(|peer| peer.anchors().id().era == 0), "prepared copies have counted as reserved");
+}
+
 fn holders(swarm: &mut Swarm, state: Rank) -> usize {
     (0..VOTERS).filter(|&index| swarm.disk(index).states.contains_key(&state.seal)).count()
 }
@@ -96,6 +109,7 @@ fn a_reserved_checkpoint_outlasts_the_visit_and_a_blackout_and_is_let_go_after_i
     let swarm = &mut settled(0);
     let (mut visitor, draft, order) = drafted(swarm);
     reserve(swarm, &mut visitor, &order);
+    deliver_unanswered(swarm, &mut visitor, &order);
     (0..VOTERS).for_each(|index| swarm.reboot(index));
     wait(swarm, 4 * STALE);
     assert!(saved(swarm.peer(0)).closed > draft.state.closed + 20);
@@ -202,7 +216,6 @@ fn disks_that_are_full_after_a_rollback_make_room() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 281")]
 fn a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks() {
     let swarm = &mut settled(0);
     let (mut visitor, draft, order) = drafted(swarm);
@@ -210,7 +223,49 @@ fn a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks() {
     assert!(saves(swarm, &[0], 8));
     (0..VOTERS).for_each(|index| swarm.disk(index).room = Some(2));
     wait(swarm, 4 * STALE);
-    assert_eq!(holders(swarm, draft.state), 0, "known issue HANG 281: a reserved state stays on a full disk");
+    assert_eq!(holders(swarm, draft.state), 0, "the state stays on a full disk");
+}
+
+#[test]
+fn an_order_that_is_delivered_after_its_copies_have_lapsed_has_no_effect() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    assert!(reserve(swarm, &mut visitor, &order) >= 3);
+    wait(swarm, 3 * STALE);
+    assert_eq!(holders(swarm, draft.state), 0);
+    visitor.deliver(order);
+    prompt(swarm, &mut visitor);
+    assert!(swarm.peers().all(|peer| peer.anchors().id().era == 0) && saves(swarm, &[0, 1, 2, 3, 4], 8));
+}
+
+#[test]
+fn the_holders_finish_a_rollback_whose_visitor_and_lender_go_as_its_delivery_begins() {
+    let swarm = &mut settled(0);
+    let (mut visitor, _, order) = drafted(swarm);
+    reserve(swarm, &mut visitor, &order);
+    swarm.tamper = Box::new(|it| match (it.from, it.to) {
+        (SEAT, 0) => (says(&it, "Inquire") || says(&it, "Enact")).then_some(it),
+        (SEAT, _) | (_, 0) => None,
+        _ => Some(it),
+    });
+    visitor.deliver(order);
+    let mut ticks = 0..10;
+    until(swarm, SEAT, &mut visitor, |_| ticks.next().is_none().then_some(()));
+    let has_it = |swarm: &Swarm| (1..VOTERS).all(|index| saved(swarm.peer(index)).rollback > 0);
+    assert!(swarm.run(RECOVERY, has_it, |_, _| {}));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 281")]
+fn a_blackout_just_after_the_holders_have_reserved_a_state_leaves_that_on_no_disk() {
+    let swarm = &mut settled(0);
+    let (mut visitor, draft, order) = drafted(swarm);
+    reserve(swarm, &mut visitor, &order);
+    deliver_unanswered(swarm, &mut visitor, &order);
+    (0..VOTERS).for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(Some);
+    wait(swarm, 4 * STALE);
+    assert_eq!(holders(swarm, draft.state), 0, "known issue HANG 281: a reservation outlasts the memory of its order");
 }
 
 /// Whether three disks have every saved checkpoint after so many more updates, with no limit on their room.

@@ -24,7 +24,7 @@ pub(super) struct Reserving {
 }
 
 impl Visitor {
-    /// Begins to have the verified state reserved, if it is the floor of this order. A recovery that keeps the old floor
+    /// Begins to have the verified state copied, if it is the floor of this order. A recovery that keeps the old floor
     /// can go on from any state that the run reaches meanwhile, so that needs no reservation.
     pub fn reserve(&mut self, order: &Anchor) {
         let seal = self.download.as_ref().map(|download| &download.seal);
@@ -78,14 +78,28 @@ impl Visitor {
         keepers.len()
     }
 
+    /// From the delivery on, only those copies count that are reserved.
+    pub(super) fn forget_prepared_copies(&mut self) {
+        if let Some(reserving) = &mut self.reserving {
+            (reserving.asked_at, reserving.answers) = Default::default();
+        }
+    }
+
     /// Follows up a peer's catalogue.
     pub(super) fn ask_to_reserve(&mut self, peer: PeerId) {
-        let can = self.sure_lenders().any(|(lender, it)| lender == peer && it.version >= Reserve::VERSION);
-        let (Some(reserving), true, now) = (&mut self.reserving, can, self.survey.now) else { return };
+        let version = self.sure_lenders().find(|(lender, _)| *lender == peer).map_or(0, |(_, it)| it.version);
+        let Some(reserving) = self.reserving.as_mut().filter(|_| version >= Reserve::VERSION) else { return };
+        let now = self.survey.now;
         reserving.asked_at.retain(|_, at| now - *at < Reserve::ASK_EVERY);
         if reserving.asked_at.keys().all(|&asked| asked != peer) {
             reserving.asked_at.insert(peer, now);
-            self.survey.say(peer, Visit::Reserve(Box::new(reserving.request.clone())));
+            let request = Box::new(reserving.request.clone());
+            let request = match self.order {
+                _ if version < Reserve::PREPARING_VERSION => Visit::Reserve(request),
+                Some((_, copies)) => Visit::Enact(request, copies),
+                None => Visit::Prepare(request),
+            };
+            self.survey.say(peer, request);
         }
     }
 

@@ -254,11 +254,15 @@ impl Visitor {
                 Visit::Head(seal, amendments) => self.on_head(seal, amendments)?,
                 Visit::Amendments(amendments) => self.on_amendments(&amendments)?,
                 Visit::Reserved(answer) => self.on_reserved(from, answer),
+                Visit::Prepared(answer) if self.order.is_none() => self.on_reserved(from, answer),
                 Visit::Inquire { .. }
                 | Visit::AskHead(_)
                 | Visit::Borrow(_)
                 | Visit::Order(..)
                 | Visit::Reserve(_)
+                | Visit::Prepare(_)
+                | Visit::Prepared(_)
+                | Visit::Enact(..)
                 | Visit::AskAmendments => {}
             },
             _ => {}

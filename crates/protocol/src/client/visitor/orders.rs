@@ -278,10 +278,11 @@ impl Visitor {
         (survey.is_complete() && (holds || !is_same || survey.is_renewal_over())).then_some(holds)
     }
 
-    /// Begins to put a signed order in force. The state's lenders get it first, and only while that has as many
-    /// [copies](Self::copies) as now. No other peer gets it before one of them has it.
+    /// Begins to put a signed order in force. The state's lenders get it first, and only once as many have reserved
+    /// it as have [copies](Self::copies) now. No other peer gets it before one of them has it.
     pub fn deliver(&mut self, order: Anchor) {
         self.order = Some((order, self.keepers().min(HOLDERS_TO_SAVE)));
+        self.forget_prepared_copies();
         self.survey.hurry();
     }
 

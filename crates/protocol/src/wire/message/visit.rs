@@ -41,7 +41,8 @@ pub enum Visit {
     AskHead(RoundId),
     /// That seal, and the newest amendments that the peer knows of.
     Head(UncheckedSeal, Amendments),
-    /// Asks the peer to keep an order's floor on its disk. That does not put the order in force.
+    /// Asks the peer to keep an order's floor on its disk until it has that order or a later one. That does not put the
+    /// order in force.
     Reserve(Box<Reserve>),
     /// How far that has got. It is sent again whenever it changes.
     Reserved(Reserved),
@@ -49,6 +50,12 @@ pub enum Visit {
     AskAmendments,
     /// Those.
     Amendments(Amendments),
+    /// As `Reserve`, but the peer keeps the state only for a minute after it was last asked.
+    Prepare(Box<Reserve>),
+    /// How far that has got. No order may be put in force on the word of these keepers.
+    Prepared(Reserved),
+    /// As `Reserve`, and the peer takes the order once so many have reserved its floor, even if the sender has gone by then.
+    Enact(Box<Reserve>, usize),
 }
 
 /// See [`Visit::Reserve`].
@@ -65,6 +72,8 @@ pub struct Reserve {
 impl Reserve {
     /// The first [`VERSION`](crate::VERSION) that knows this request.
     pub(crate) const VERSION: u32 = 3001;
+    /// The first that knows [`Visit::Prepare`] and [`Visit::Enact`].
+    pub(crate) const PREPARING_VERSION: u32 = 3002;
     /// It is repeated this often, for as long as the answer matters.
     pub(crate) const ASK_EVERY: Duration = ms(5000);
 }
@@ -74,7 +83,7 @@ impl Reserve {
 pub struct Reserved {
     /// The order's.
     pub era: u64,
-    /// Those who have the state synced and verified, and delete it for nothing but this order or a later one.
+    /// Those who have the state synced and verified, and keep it for as long as was asked.
     #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
     pub keepers: Vec<PeerKey>,
     /// Whether another copy is on its way.
