@@ -1,6 +1,6 @@
 # HANG 128: other files, and those whose deletion failed, count as room
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 ## How it showed
 
@@ -9,12 +9,17 @@ A user kept two copies of a checkpoint in `states/`. A holder with room for ten 
 
 ## Cause
 
-`Room::capacity` adds the size of every state file, and a state is forgotten as soon as its deletion is asked for.
+The node added the size of every file in `states/` to the free space, and a state was forgotten as soon as its deletion was asked for.
+
+## Fix
+
+The node now reports only what is free, how large a state's file really is, and what its own updates and logs take (`Event::Space`). The protocol adds the states that it knows and that were in the same listing (`storage/room.rs`).
+A deletion that fails is tried again at each listing, for states and updates (`disk/deletions.rs`).
 
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_128_foreign_files_in_states_count_as_room.py) is expected to fail.
+`states_that_are_not_the_holders_own_do_not_count_as_its_room` in `crates/protocol/tests/hostile/room.rs`, and the test in `deletions.rs`.
 
-## What is left
+## Cost
 
-Count only the states that the protocol knows, and try failed deletions again.
+`--history` now counts each file's header too, so it may hold fewer checkpoints of a model with many small tensors.

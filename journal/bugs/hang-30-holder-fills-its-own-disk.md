@@ -1,6 +1,6 @@
 # HANG 30: a holder whose own checkpoints had filled its disk never deleted them
 
-**Narrowed.** A full holder now deletes what a saved checkpoint has replaced, though it has no seat. If fewer than three voters have room and no three share a checkpoint, nothing is saved, and so nothing is deleted.
+**Fixed.** A full holder deletes what a saved checkpoint has replaced, though it has no seat. If nothing can be saved without it, it deletes what it needs least. A shortage of under ten minutes costs it no older checkpoint.
 
 ## How it showed
 
@@ -60,25 +60,29 @@ Now the try writes as many random bytes as a state has, which costs such a disk 
 
 At db6553c a tester saw such a disk save on to epoch 117, and to 108 with kills and a blackout. In that last run three peers ended up each counting one online, which was not traced.
 
-## Cost
+## The last three cases
 
-None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.
-If another program fills a holder's disk, even briefly, the holder gives up its older checkpoints, and the organiser cannot roll back to those unless another holder has them.
-A quota that does not show in the free space is found only by reaching it. The holder then pauses until it has given up older checkpoints, and does so again each time, so set `--history` below it.
-
-## What is left
-
-A checkpoint that descends from the floor may be the next to be saved, whichever branch it is on, so it is kept until the floor moves. That takes three voters that hold one checkpoint of the winning branch.
-Two expected failures in `room.rs` show swarms that have no such three:
+These stayed open for a time, since only a save let a holder delete anything:
 
 - Five voters are cut into three and two. The three fill up and stop. The two store no pile, since two can save nothing, so their branch is the longer and wins.
 - One of three voters has room for only two states, and its second is one that the others have given up.
+- Two voters of four have no room even for a vote file, so there is no fresh anchor.
 
-Training goes on among those who have room, unbacked, until the full disks are given room for two more states. And a holder with room for under three states pauses at each checkpoint, as above.
+Now a holder that has been full for 30 s with no new floor, while anchors are made or wait for its vote, deletes one thing at a time (`storage/relief.rs`). First goes an unsaved checkpoint that it has not signed for, then the older checkpoint that
+is worth least, and last its journal, once another voter's disk has got further. The target of a rollback that it has missed is [reserved on three disks](lost-100-late-rollback.md) by then.
 
-Two rules were thought through, and neither was built. A full holder could delete its oldest unsaved checkpoint, but others may be saving that just then, which would widen [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md#what-is-left).
-Or a holder with no quorum could stop storing checkpoints while there is still room for its journal's base and one more state. That looks sound, but the protocol would have to be told how much room there is.
+It also fills up less often. No update, and no state that cannot be saved, takes the room of the next state (`storage/room.rs`). No state or update takes the last 64 kB, which are for the vote file.
+The three expected failures in `room.rs` now pass.
 
-**Disks that are full to the last byte** have no room for a new vote file. If the other voters are no quorum there is no fresh anchor, so nobody gives up older checkpoints, and nothing is backed or saved.
-That is the case of two voters of four [above](#attacks). Nothing is lost.
-The expected failure is `so_do_two_of_four` in `room.rs`. A reserve file would not help under a lowered quota, and deleting by a stale anchor could take the target of a rollback that the holder has missed.
+## A short shortage deleted saved checkpoints
+
+The first fix went by the free space of the moment. So another program that filled the disk for seconds cost a holder all its older checkpoints. A holder now goes by the room that it had when two more states last fitted, until that is 300 listings ago, which is ten minutes of running.
+After a start it takes itself to have had room for what it kept. Its own states, updates and logs are no shortage, so it makes room for those at once.
+The tests are `a_shortage_of_minutes_costs_no_checkpoint_even_if_the_holder_restarts_meanwhile`, and one with a real disk in `crates/cli/tests/volunteer/disks.rs`.
+
+## Cost
+
+None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.
+If another program fills a holder's disk, the holder tells no epoch for up to ten minutes, and saving pauses if it is needed. Each restart begins those minutes anew. After them it gives up older checkpoints.
+A quota that does not show in the free space is found only by reaching it, and the holder cannot tell whose files did that. It then gives up older checkpoints at once, so set `--history` below it.
+A holder with room for under three states pauses at each checkpoint, and may have no journal between them.

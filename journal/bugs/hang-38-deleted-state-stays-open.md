@@ -1,6 +1,6 @@
 # HANG 38: a restarted peer with frozen tensors keeps a deleted state file open, and can fill a small disk
 
-**Open.** Give such a peer room for one more state.
+**Fixed.**
 
 ## How it showed
 
@@ -11,9 +11,16 @@ On a roomy disk it costs one state's room, which `du` does not show.
 
 ## Cause
 
-The chunks of a loaded state refer to its file, even once they are in memory (`Page::recall` in `crates/node/src/disk/page.rs`). A step hands those of frozen tensors on as they are, so they keep the file for as long as the process runs.
+The chunks of a loaded state referred to its file, even once they were in memory (`Page::recall` in `crates/node/src/disk/page.rs`). A step hands those of frozen tensors on as they are, so they kept the file for as long as the process ran.
 
-## What is left
+## Fix
 
-No fix was tried. Those chunks could be pointed at the newer file once it is synced, or be read into memory and let go of the old one before it is deleted.
-The expected failure is `a_deleted_state_gives_its_room_back_though_a_chunk_of_it_stays_in_memory`, in `crates/node/src/disk/tests/mod.rs`.
+A chunk that is read into memory lets go of the state's file. It remembers only a copy on the shelf.
+
+## Test
+
+`a_deleted_state_gives_its_room_back_though_a_chunk_of_it_stays_in_memory`, in `crates/node/src/disk/tests/mod.rs`.
+
+## Cost
+
+Such a chunk is written to the shelf if it must leave memory again, as any other is.

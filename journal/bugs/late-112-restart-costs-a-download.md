@@ -1,6 +1,6 @@
 # LATE 112: with AdamW, a short restart can cost a download
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 ## How it showed
 
@@ -9,12 +9,16 @@ With a state of 70 MB and updates of 0.2 MB, a restart that missed two epochs do
 
 ## Cause
 
-A peer's own journal stores a new base after 16 updates, even where the limit on wear has said no. That limit then stops the updates too.
+A peer's own journal stored a new base after 16 updates, even where the limit on wear had said no. That limit then stopped the updates too.
 
-## Tests
+## Fix
 
-[Its script](../../outside/bugs/open/late_112_own_journal_is_mostly_off_with_adamw.py) is expected to fail.
+While the limit allows no base, such a journal grows until it is as large as a state, or has 512 updates (`storage/wear.rs`).
 
-## What is left
+## Test
 
-Let such a journal grow, by bytes, until the limit allows a base.
+`a_peer_that_is_no_holder_journals_every_quick_epoch_beside_a_large_frozen_base`, in `crates/protocol/src/storage/tests.rs`.
+
+## Cost
+
+A restart may replay up to 512 updates.

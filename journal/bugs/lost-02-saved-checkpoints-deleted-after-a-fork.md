@@ -1,6 +1,6 @@
 # LOST 2: sound disks deleted saved checkpoints after a recovery or a fork
 
-**A limit.** A peer that has signed for a checkpoint keeps it. A holder that had no way to suspect a save can delete its spare copy.
+**Fixed.** A peer that has signed for a checkpoint keeps it. A holder that had no way to suspect a save keeps its spare copy too, while `--history` and its disk have room.
 
 ## How it showed
 
@@ -77,22 +77,18 @@ failed too. The file then needed no writing, so it stayed marked as failing, and
 (`lab fuzz --seeds 30000008 --add full-disks,failed-reads,hung-disks`; also 30000040 and 30000066). A failed write is now repeated each second until one succeeds:
 `a_failed_write_is_tried_again_though_its_change_has_been_taken_back` in `finality/vote_writer.rs`.
 
+## Spare copies
+
+A holder that never signed for a checkpoint, and never heard it named, used to delete its own copy of one that was saved, however much room it had:
+
+- one that it stored with no quorum, and that is saved only in a log that old disks have forked;
+- one that is saved under an order which took up the losing branch and has yet to reach this holder;
+- the oldest of eight unsaved, to make room, just as others save it.
+
+Each now gets the record `Spare`, which needs folder format 7. It no longer counts among the unsaved, and is kept after the older saved checkpoints, within `--history`.
+The tests are `a_holder_with_room_keeps_what_is_saved_without_its_knowing…` in the model, which fails if spare copies are dropped, and `a_holder_that_may_keep_more_keeps_its_oldest_unsaved_checkpoint…` in `storage/tests.rs`.
+
 ## What is left
 
-A holder that never signed for a checkpoint and never heard it named can delete its own copy of one that is saved. In each case the three
-who signed keep theirs, so the checkpoint is lost only if their disks are lost too.
-
-| the holder deletes a checkpoint | the test that a signer keeps it |
-| --- | --- |
-| that it stored with no quorum, and that is saved only in a log that old disks have forked | `a_holder_keeps_what_it_has_signed_for_though…` in the model |
-| that is saved under an order which took up the losing branch and has yet to reach this holder | `a_holder_keeps_what_it_has_signed_for_whatever…` in the model |
-| that is the oldest of eight unsaved, to make room, just as others save it. It then fetches it again | `a_holder_that_is_short_of_room…` in `storage/tests.rs` |
-
-In the first two, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every
-checkpoint of every cut for good. In the last, holders that filled up at different times and only declined new checkpoints would never again have one in common.
-
-Other rules were thought through, and none was built:
-
-- For the first two, no rule can tell the holder's history from an ordinary cut's. Old disks can fork the log, and an order can take up a branch, at any later time, so no wait is long enough either.
-- For the last, the leader could be forbidden to name a checkpoint more than eight behind the anchored head, so that a holder knows which are safe to delete. But a slow disk has only older ones, and then nothing
-  would be saved. While any checkpoint beyond the floor may be named, a disk of bounded size must give up one that may be.
+With no room, or beyond [1,024 older checkpoints](wrong-107-spike-warning-names-a-deleted-checkpoint.md), a spare copy is the first to go. The three who signed keep theirs.
+No finite disk can keep them all: what the holder has seen is the same as after an ordinary cut in which nothing was saved, and old disks can fork the log at any later time.

@@ -1,6 +1,6 @@
 # LOST 105: epochs are backed on journals that are deleted or rotted
 
-**Narrowed.** No update counts as synced after an earlier one has been deleted, or once its rot has been found.
+**Narrowed.** No update counts as synced after an earlier one or their state has been deleted or written to. In up to 16 MB of either, the same holds for rot.
 
 ## How it showed
 
@@ -12,13 +12,23 @@ What a holder reported as synced went by its memory. Only states were listed and
 
 ## Fix
 
-Before each update is stored, the files of this life's earlier ones are looked for, and read through in turn at 1 MB a second (`disk/journal_check.rs`). A miss fails that write, so the peer warns and stores its state whole.
-Each update is also read back once, to note its hash.
+Before each update is stored, the last stored state and this life's earlier updates are checked (`disk/journal_check.rs`). A miss fails that write, so the peer warns and stores its state whole.
+
+| | is found |
+| --- | --- |
+| a file that is gone, or has another length or time of writing | at once |
+| rot in a state of up to 16 MB, or in updates of up to 16 MB together | at once: they are read from the disk each time |
+| rot in larger ones | when the reading gets there, at 1 MB a second |
 
 ## Tests
 
-`an_update_that_is_deleted_or_rots_fails_one_check_unless_the_peer_has_deleted_it`, in that file.
+They are in that file: `an_update_that_is_deleted_or_rots…`, `rot_in_a_journal_of_some_megabytes_fails_the_very_next_check` and `so_does_a_write_to_a_journal_of_any_size`.
+
+## Cost
+
+Up to 32 MB are read for each epoch, and each update is read back once to note its hash. A program that only touches a large state's file makes the peer store its state anew.
 
 ## What is left
 
-Rot counts until the reading gets there, as it does for states. While no epoch closes, nothing is checked.
+Rot in a larger journal counts until the reading gets there: `so_does_rot_in_a_journal_of_any_size` is expected to fail. Reading gigabytes for each epoch would leave a home disk ever further behind, so that nothing was backed.
+No check can see rot that comes after it, and while no epoch closes, nothing is checked.

@@ -1,6 +1,6 @@
 # LOST 27: a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs
 
-**A limit.** A holder keeps the journals of up to two branches that it has left, while it has room. If it has given up the backed one, the run falls back by 100 updates at most. Nothing saved is lost.
+**Narrowed.** A holder keeps the journals of up to 32 branches that it has left, while it has room. If it has given up the backed one, the run falls back by 100 updates at most. Nothing saved is lost.
 
 ## How it showed
 
@@ -18,8 +18,8 @@ And a running peer never looked at its disk again.
 ## Fix
 
 - A new state does not replace the journal of another branch, until it has the head of a fresh anchor which that branch lacks (`left_branches` in `crates/protocol/src/storage/journal.rs`).
-- Two such branches are kept at most. They are those that agree best with the newest anchor, and of these the shortest, which the holder left first.
-- They go with the first anchor that rules them out. A holder whose mark fails, as on [a full disk](hang-30-holder-fills-its-own-disk.md), waits for none: it keeps only the best journal that it has (`keep_one_journal`), also after a start.
+- Two such branches are kept, and up to 32 as far as `--history` and the disk have room to spare. They are those that agree best with the newest anchor, and of these the shortest, which the holder left first.
+- They go with the first anchor that rules them out. A holder whose mark has failed on [a disk that is full](hang-30-holder-fills-its-own-disk.md), or does not say how full, waits for none: it keeps only the best journal that it has (`keep_one_journal`), also after a start.
 - A running peer whose branch lacks more than one backed update replays its journal if that has them (`plan_resuming` in `storage/resume.rs`). The newest anchor [chooses the branch](lost-24-journal-replays-a-dead-branch.md), as after a start.
 
 ### The first fix made a hang
@@ -49,14 +49,14 @@ A fourth, at 18c0948, ran two of those cases again, and both held. By reading, a
 
 ## Cost
 
-None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it gives them up.
+None in formats or messages. While it has no quorum, a holder may keep two more states with their updates, beside `--history`. If those fill its disk, it gives them up.
+
+## Deletions that no lack of room called for
+
+The bound was two branches on any disk, and a mark that failed or hung for any reason was taken for a full disk. A review of the limits found both.
+The test is `a_holder_that_may_keep_more_keeps_the_journals_of_further_branches_though_its_mark_fails`, in `crates/protocol/src/storage/tests.rs`.
 
 ## What is left
 
-A holder that hears no new anchor while it leaves three branches keeps the first two, though epochs may have been backed on the third. They are lost if nobody else has them then.
-The test is `a_holder_that_hears_no_anchor_keeps_the_first_two_branches…`, in `crates/protocol/src/storage/tests.rs`. It shows the deletion. No run has shown the loss.
-
-The holder cannot tell which branch was backed, so another choice or a higher bound would only move the gap. With no bound, a peer that has no quorum would fill its disk.
-
-**A holder whose disk is full** gives up its left branches, and with them the epochs that only it had. So does one whose mark fails or hangs for another reason. Keeping them was tried, and made the hang above.
-The test is `a_full_holder_that_gives_up_the_only_journal_of_backed_epochs…`, in `left_branches.rs`.
+**A holder whose disk is full** gives up its left branches, and with them the epochs that only it had. It cannot tell which was backed. Keeping them was tried, and made the hang above.
+`a_full_holder_keeps_the_only_journal_of_backed_epochs`, in `left_branches.rs`, is expected to fail.

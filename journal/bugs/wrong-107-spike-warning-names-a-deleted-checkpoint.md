@@ -1,6 +1,6 @@
 # WRONG 107: the warning of a spike names a checkpoint that no disk has
 
-**Narrowed.** The warning is right, and very old checkpoints are still thinned out. Found by an independent test of the saved history.
+**Narrowed.** The warning is right, and a holder keeps up to 1,024 older checkpoints while it has room. Found by an independent test of the saved history.
 
 ## How it showed
 
@@ -12,13 +12,18 @@ The warning offered every saved ancestor. Holders kept only the anchor's past fl
 
 ## Fix
 
-The warning names only a checkpoint that the anchor names and that is on the peer's own disk. Holders keep the newest 64 other checkpoints too, as far as `--history` and the disk allow.
+The warning names only a checkpoint that the anchor names and that is on the peer's own disk. Holders keep the other checkpoints too, newest first, as far as `--history` and the disk allow.
+At first that was 64 at most, because a catalogue lists only 128 states. Now a catalogue lists the past floors first, and a visitor names the epoch or seal that it seeks (`Visit::Seek`).
 A refused `--to` or `--epoch` lists those with their seals. They are not taken by epoch alone, since no anchor names them, and a member could make one up.
 
 ## Test
 
-`no_recent_checkpoint_is_deleted_while_there_is_room_for_it` in `crates/protocol/tests/hostile/rollbacks.rs`, and the test in `crates/cli/tests/volunteer/trouble.rs`. `nor_is_an_old_one` is the expected failure.
+In `crates/protocol/tests/hostile/rollbacks.rs`: `no_recent_checkpoint_is_deleted_while_there_is_room_for_it`, `nor_is_an_old_one` and `a_visitor_gets_a_checkpoint_that_is_older_than_a_catalogue_lists`.
+The warning's test is in `crates/cli/tests/volunteer/trouble.rs`.
 
 ## Cost, and what is left
 
-A holder reaches its `--history` much sooner. With states under about 200 MB it still thins out what is over 64 checkpoints old, since each tick and each write of the vote file goes through them all.
+A holder reaches its `--history` much sooner, and its vote file can grow by 34 kB.
+
+Beyond 1,024 older checkpoints it still keeps only the past floors, which with the default `--history` concerns states under 16 MB. Each has its seal in memory and a record in the vote file, which is written with every vote,
+and 16 GB of a tiny model would be millions of them. To keep more, they would need an index of their own. `a_holder_keeps_thousands_of_checkpoints_if_there_is_room_for_them`, in `storage/tests.rs`, is expected to fail.

@@ -1,6 +1,6 @@
 # WRONG 109: a long absence leaves a state on a holder's disk for good
 
-**Open.** Found by an independent test of disk faults.
+**Fixed.** Found by an independent test of disk faults.
 
 ## How it showed
 
@@ -12,9 +12,16 @@ An anchor remembers 48 branches. Beyond those, the holder cannot prove that the 
 
 ## Fix
 
-Only the warning has changed: it says that the descent is not known. Two fixes were weighed, and neither was built. The holder could trust that a log with no order keeps its floors, or keep only the newest such checkpoint.
-Both would delete a saved checkpoint if old disks had forked the log meanwhile, which is [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md). A proof needs a peer with the older seals to show the way from that checkpoint to the floor.
+Every peer keeps every handover, each handover names its own last 48 branches, and every later floor descends from a handover's. So where the newest anchor has forgotten, the first handover after the checkpoint is the proof (`AnchorLog::has_passed`).
+To make sure that there is one, the leader proposes a handover once 32 branches have had a floor since the last, even if it changes no voter.
+
+Two other fixes were weighed: to trust that a log with no order keeps its floors, or to keep only the newest such checkpoint.
+Both would delete a saved checkpoint if old disks had forked the log meanwhile, which is [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md).
 
 ## Test
 
-None yet. Its script takes ten minutes.
+`a_holder_that_was_away_for_more_branches_than_an_anchor_names_deletes_its_old_checkpoints`, in `crates/protocol/tests/hostile/room.rs`.
+
+## Cost, and what is left
+
+One more handover for every 32 branches, at most. A log has no handovers from before the organiser's last order. So a holder that missed over 48 branches and then an order still sets its checkpoint aside, which that order may indeed have given up.

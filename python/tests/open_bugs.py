@@ -11,7 +11,6 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
-    "wrong-109": "--history 0B it keeps",
     "wrong-307": "BUG",
     "lost-07": "BUG",
     "hole-100": "Ada's machines by themselves",
@@ -23,14 +22,12 @@ EVIDENCE = {
     "wrong-140": "batches in no seal",
     "hang-303": "BUG",
     "hang-127": "130 s after the restart",
-    "hang-128": "states free",
     "hang-108": "steps before the amendment",
     "hang-133": "handovers.log grew",
     "hang-134": "it has no vote",
     "late-100": "rows repeat once",
     "late-101": "parameters_changed",
     "late-102": "had an epoch over",
-    "late-112": "epochs behind it",
     "late-304": "BUG",
     "late-305": "BUG",
     "late-306": "MB",
@@ -41,8 +38,6 @@ ALWAYS_SHOWN = {"wrong-138", "hang-257", "late-100"}
 # These are fixed, and no quicker test shows them. Their scripts must pass.
 FIXED = {"hang-130", "late-111"}
 MOST_SET_UPS = 3
-# These take many minutes, so they start first.
-SLOW = {"wrong-109"}
 
 
 def marked(script):
@@ -51,7 +46,7 @@ def marked(script):
     return pytest.param(script, id=script.stem, marks=fails)
 
 
-@pytest.mark.parametrize("script", [marked(it) for it in sorted(open_scripts(), key=lambda it: bug_of(it) not in SLOW)])
+@pytest.mark.parametrize("script", [marked(it) for it in open_scripts()])
 def test_the_bug_does_not_show(script, tmp_path):
     # Only a play that never got as far as its fault is repeated.
     for _ in range(MOST_SET_UPS):

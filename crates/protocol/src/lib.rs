@@ -62,7 +62,7 @@ pub use crate::types::time::Time;
 pub use crate::types::weight::{Amount, BadWeight, Weight};
 pub use crate::wire::action::{AccumulatorId, Action, JobId, ShardParts, Work};
 pub use crate::wire::assurance::Assurance;
-pub use crate::wire::event::Event;
+pub use crate::wire::event::{Event, Space};
 pub use crate::wire::message::{DecodeError, Lane, MAX_MESSAGE_BYTES, Message, Traffic};
 pub use crate::wire::note::{Activity, Failing, Hold, Note, Refusal, Stage, Wait};
 pub use crate::wire::start::{Start, StoredState};

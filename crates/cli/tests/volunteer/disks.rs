@@ -1,9 +1,11 @@
 //! Peers on a file system that is really full: no new file fits, but one that is there can be overwritten.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use swarmstep_node::disk::state_files;
@@ -79,17 +81,30 @@ fn a_peer_tells_no_epoch_that_its_disk_has_no_room_for() {
 }
 
 #[test]
-fn a_holder_gives_up_its_older_checkpoints_when_its_disk_is_full() {
+fn a_holder_gives_up_older_checkpoints_for_its_own_next_ones_but_not_in_a_short_shortage() {
     let (Some(disk), mut swarm) = (SmallDisk::new(), Swarm::found("bowl")) else { return };
     let folder = disk.path.join("ben");
+    disk.fill(9 * STATE_BYTES);
     let ben = swarm.train(Config { folder: folder.clone(), ..swarm.config("ben") });
     swarm.train(swarm.config("cat"));
-    let states = || state_files(&folder).unwrap();
-    eventually("some older checkpoints", || ben.status().saved.filter(|&saved| saved >= 32 && states().len() >= 4));
-    eventually("no more than it needs", || {
-        disk.fill(STATE_BYTES / 2);
-        (states().len() <= 2).then_some(())
+    let (states, mut seen) = (|| state_files(&folder).unwrap(), BTreeSet::new());
+    eventually("more checkpoints to be saved than the disk has room for", || {
+        seen.extend(ben.status().saved);
+        (seen.len() > 9 && states().len() >= 4).then_some(())
     });
+    eventually("the warning", || {
+        disk.fill(STATE_BYTES / 2);
+        ben.status().warnings.contains(&Warning::CannotMark).then_some(())
+    });
+    // In this time it lists its disk five times, and hears of an anchor.
+    let (kept, until) = (states().len(), Instant::now() + Duration::from_secs(10));
+    eventually("the shortage to pass", || {
+        assert!(states().len() >= (kept - 1).min(4), "of {kept} states it has kept {:?}", states());
+        (Instant::now() > until).then_some(())
+    });
+    let saved = ben.status().saved;
+    disk.make_room();
+    eventually("it to save again", || (ben.status().saved > saved).then_some(()));
 }
 
 #[test]

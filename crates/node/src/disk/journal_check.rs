@@ -1,4 +1,4 @@
-//! Checking that the updates which this life has stored are still there and unchanged.
+//! Checking that the last state and the updates which this life has stored are still there and unchanged.
 //!
 //! An update is of use only with all that come before it. So one that is added to a broken journal must not count as synced.
 
@@ -6,36 +6,95 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
 
 use swarmstep_protocol::Time;
 use swarmstep_tensor::Hash;
 
-/// The files are read through in turn, at this average pace.
+use super::states::forget_cached;
+
+/// A state of up to this size is read through at every check, and so are updates that together are no larger.
+const ALWAYS_READ_BYTES: u64 = 16_000_000;
+/// A longer journal's files are read through in turn, at this average pace.
 const REREAD_BYTES_PER_S: f64 = 1e6;
 /// Opening a file counts as reading so much.
-const LEAST_BYTES: u64 = 10_000;
+const LEAST_BYTES: u64 = 100_000;
 const PIECE_BYTES: u64 = 1 << 20;
 
+#[derive(Clone, PartialEq)]
 struct Written {
     seal: Hash,
     path: PathBuf,
-    /// Its length and its hash.
-    digest: (u64, Hash),
+    bytes: u64,
+    modified: Option<SystemTime>,
+    /// A large state has none. The protocol has that read through now and then.
+    digest: Option<Hash>,
+}
+
+impl Written {
+    /// A file that has just been written. One that cannot be read back fails the next check.
+    fn new(seal: Hash, path: PathBuf, most_read_bytes: u64) -> Self {
+        let (bytes, modified) = stamp(&path).unwrap_or_default();
+        let digest = (bytes <= most_read_bytes).then(|| digest(&path).unwrap_or_default());
+        Self { seal, path, bytes, modified, digest }
+    }
+
+    /// It is read if something has written to it, or if `rereads`.
+    fn is_sound(&self, rereads: bool) -> bool {
+        let Some((bytes, modified)) = stamp(&self.path) else { return false };
+        let is_touched = modified != self.modified;
+        bytes == self.bytes
+            && match self.digest {
+                Some(hash) if is_touched || rereads => digest(&self.path).ok() == Some(hash),
+                _ => !is_touched,
+            }
+    }
+}
+
+/// The state that was last stored. Another thread writes and deletes that.
+#[derive(Clone, Default)]
+pub(crate) struct Base(Arc<Mutex<Option<Written>>>);
+
+impl Base {
+    pub(crate) fn set(&self, seal: Hash, path: PathBuf) {
+        let written = Written::new(seal, path, ALWAYS_READ_BYTES);
+        *self.lock() = Some(written);
+    }
+
+    /// Call this before that state's file is deleted or replaced.
+    pub(crate) fn forget(&self, seal: Hash) {
+        self.lock().take_if(|file| file.seal == seal);
+    }
+
+    fn take_if_broken(&self) -> Option<PathBuf> {
+        let checked = self.lock().clone();
+        let broken = checked.filter(|file| !file.is_sound(true))?;
+        self.lock().take_if(|file| *file == broken).map(|file| file.path)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Written>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 #[derive(Default)]
 pub(crate) struct JournalCheck {
-    /// The next to be read is first.
+    base: Base,
+    /// The updates. The next to be read is first.
     files: VecDeque<Written>,
     next_read_at: Time,
 }
 
 impl JournalCheck {
-    /// Notes a file that has just been written. One that cannot be read back fails the next check.
+    pub(crate) fn base(&self) -> Base {
+        self.base.clone()
+    }
+
+    /// Notes an update that has just been written.
     pub(crate) fn add(&mut self, seal: Hash, path: PathBuf) {
         self.forget(seal);
-        self.files.push_back(Written { seal, digest: digest(&path).unwrap_or_default(), path });
+        self.files.push_back(Written::new(seal, path, u64::MAX));
     }
 
     pub(crate) fn forget(&mut self, seal: Hash) {
@@ -44,22 +103,25 @@ impl JournalCheck {
 
     /// Fails, once, if a file is gone or has changed. The peer then stores its state whole, and begins a new journal.
     pub(crate) fn check(&mut self, now: Time) -> io::Result<()> {
-        let Some(path) = self.find_broken(now) else { return Ok(()) };
+        let update = self.find_broken(now).map(|path| ("update", path));
+        let Some((kind, path)) = update.or(self.base.take_if_broken().map(|path| ("state", path))) else {
+            return Ok(());
+        };
         self.files.clear();
-        Err(io::Error::other(format!("the earlier update {} is gone or damaged", path.display())))
+        Err(io::Error::other(format!("the earlier {kind} {} is gone or damaged", path.display())))
     }
 
     fn find_broken(&mut self, now: Time) -> Option<PathBuf> {
-        let is_whole = |file: &Written| fs::metadata(&file.path).is_ok_and(|it| it.len() == file.digest.0);
-        if let Some(gone) = self.files.iter().find(|file| !is_whole(file)) {
-            return Some(gone.path.clone());
+        let is_short = self.files.iter().map(|file| file.bytes.max(LEAST_BYTES)).sum::<u64>() <= ALWAYS_READ_BYTES;
+        if let Some(broken) = self.files.iter().find(|file| !file.is_sound(is_short)) {
+            return Some(broken.path.clone());
         }
-        for _ in 0..self.files.len() {
+        for _ in 0..if is_short { 0 } else { self.files.len() } {
             let file = self.files.front().filter(|_| self.next_read_at <= now)?;
-            if digest(&file.path).ok() != Some(file.digest) {
+            if !file.is_sound(true) {
                 return Some(file.path.clone());
             }
-            let took = Duration::from_secs_f64(file.digest.0.max(LEAST_BYTES) as f64 / REREAD_BYTES_PER_S);
+            let took = Duration::from_secs_f64(file.bytes.max(LEAST_BYTES) as f64 / REREAD_BYTES_PER_S);
             self.next_read_at = self.next_read_at + took;
             self.files.rotate_left(1);
         }
@@ -68,13 +130,19 @@ impl JournalCheck {
     }
 }
 
-fn digest(path: &Path) -> io::Result<(u64, Hash)> {
-    let (mut file, mut bytes, mut hash) = (File::open(path)?, 0, Hash::default());
+/// A file's length, and when it was last written.
+fn stamp(path: &Path) -> Option<(u64, Option<SystemTime>)> {
+    fs::metadata(path).ok().map(|it| (it.len(), it.modified().ok()))
+}
+
+fn digest(path: &Path) -> io::Result<Hash> {
+    let (mut file, mut hash) = (File::open(path)?, Hash::default());
+    forget_cached(&file);
     loop {
         let mut piece = hash.0.to_vec();
         match (&mut file).take(PIECE_BYTES).read_to_end(&mut piece)? {
-            0 => return Ok((bytes, hash)),
-            read => (bytes, hash) = (bytes + read as u64, Hash::of(&piece)),
+            0 => return Ok(hash),
+            _ => hash = Hash::of(&piece),
         }
     }
 }
@@ -83,17 +151,39 @@ fn digest(path: &Path) -> io::Result<(u64, Hash)> {
 mod tests {
     use super::*;
 
+    /// Whether the very next check finds a change in file number `harmed` of a state and two updates, of so many bytes each.
+    /// Rot `is_silent`: it leaves the file's time as it was.
+    fn finds_at_once(bytes: usize, harmed: usize, is_silent: bool) -> bool {
+        let (folder, mut check) = (tempfile::tempdir().unwrap(), JournalCheck::default());
+        let paths = ["state", "1", "2"].map(|name| folder.path().join(name));
+        let write = |path: &Path, value, seconds: u64| {
+            fs::write(path, vec![value; bytes]).unwrap();
+            let file = File::options().write(true).open(path).unwrap();
+            file.set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000_000_000 + seconds)).unwrap();
+        };
+        paths.iter().for_each(|path| write(path, 0, 0));
+        check.base().set(Hash::of(b"state"), paths[0].clone());
+        check.add(Hash::of(b"1"), paths[1].clone());
+        check.add(Hash::of(b"2"), paths[2].clone());
+        assert!(check.check(Time::default()).is_ok());
+        write(&paths[harmed], 1, if is_silent { 0 } else { 10 });
+        check.check(Time::default() + Duration::from_secs(1)).is_err()
+    }
+
+    #[test]
+    fn rot_in_a_journal_of_some_megabytes_fails_the_very_next_check() {
+        assert!((0..3).all(|harmed| finds_at_once(2_000_000, harmed, true)));
+    }
+
+    #[test]
+    fn so_does_a_write_to_a_journal_of_any_size() {
+        assert!([0, 2].into_iter().all(|harmed| finds_at_once(17_000_000, harmed, false)));
+    }
+
     #[test]
     #[should_panic(expected = "known issue LOST 105")]
-    fn an_update_that_rots_fails_the_very_next_check_however_long_the_journal_is() {
-        let (folder, mut check) = (tempfile::tempdir().unwrap(), JournalCheck::default());
-        for name in ["1", "2"] {
-            fs::write(folder.path().join(name), vec![0; 2_000_000]).unwrap();
-            check.add(Hash::of(name.as_bytes()), folder.path().join(name));
-        }
-        fs::write(folder.path().join("2"), vec![1; 2_000_000]).unwrap();
-        let checked = check.check(Time::default() + Duration::from_secs(1));
-        assert!(checked.is_err(), "known issue LOST 105: the reading has not got there yet");
+    fn so_does_rot_in_a_journal_of_any_size() {
+        assert!(finds_at_once(9_000_000, 2, true), "known issue LOST 105: the reading has not got there yet");
     }
 
     #[test]

@@ -24,6 +24,7 @@
 
 mod addresses;
 pub(crate) mod closing;
+mod deletions;
 mod dossier;
 mod error;
 pub(crate) mod file;
@@ -54,6 +55,7 @@ mod votes;
 
 pub(crate) use addresses::Addresses;
 pub use closing::is_run_closed;
+pub(crate) use deletions::Deletions;
 pub(crate) use dossier::Dossier;
 pub use error::FolderError;
 pub use file::{UNFINISHED, sync_name, write_secret};

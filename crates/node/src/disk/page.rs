@@ -26,7 +26,7 @@ impl WeakPage {
 
 #[derive(Clone)]
 enum Whereabouts {
-    /// With where a copy is, if there is one.
+    /// With where a copy is on the shelf, if there is one.
     Memory(Coded, Option<Spot>),
     Disk(Spot),
 }
@@ -41,6 +41,7 @@ pub(super) struct Spot {
     format: Format,
     hash: Hash,
     peak: f32,
+    is_on_shelf: bool,
 }
 
 impl Spot {
@@ -53,6 +54,7 @@ impl Spot {
             format: chunk.format(),
             hash: chunk.hash(),
             peak: chunk.peak(),
+            is_on_shelf: false,
         }
     }
 
@@ -91,7 +93,10 @@ impl Page {
         match self.whereabouts() {
             Whereabouts::Memory(chunk, _) => Ok(chunk),
             Whereabouts::Disk(spot) => {
-                spot.read().inspect(|chunk| *lock(&self.0) = Whereabouts::Memory(chunk.clone(), Some(spot)))
+                let chunk = spot.read()?;
+                // A frozen chunk would keep a state's file open, and its room taken, long after that was deleted.
+                *lock(&self.0) = Whereabouts::Memory(chunk.clone(), Some(spot).filter(|spot| spot.is_on_shelf));
+                Ok(chunk)
             }
         }
     }
@@ -182,7 +187,7 @@ impl Shelf {
         writer.write_all(&bytes)?;
         *open = (Arc::downgrade(&file), offset + bytes.len() as u64);
         drop((writer, open));
-        Ok(Spot::new(file, offset, chunk))
+        Ok(Spot { is_on_shelf: true, ..Spot::new(file, offset, chunk) })
     }
 }
 

@@ -5,21 +5,30 @@
 
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use fs4::FileExt;
+use swarmstep_protocol::Space;
 
 use super::error::FolderError;
-use super::file;
+use super::seal_log::{OLDER_SEALS_FILE, SEALS_FILE};
 use super::states::{STATES_FOLDER, state_files};
-use super::updates::UPDATES_FOLDER;
+use super::updates::{UPDATES_FOLDER, update_files};
+use super::votes::{HANDOVERS_FILE, VOTES_FILE};
+use super::{file, first_weights};
 
 /// How much a try for room writes at a time.
 const BLOCK_BYTES: usize = 1 << 16;
+/// No state or update takes the last so many bytes, which the next vote file needs.
+const VOTE_BYTES: u64 = 1 << 16;
+/// The peer's own files that take more room as it runs, beside the states and updates.
+const GROWING_FILES: [&str; 6] =
+    [SEALS_FILE, OLDER_SEALS_FILE, VOTES_FILE, HANDOVERS_FILE, "history", first_weights::FILE];
 
 pub(crate) struct Room {
     folder: PathBuf,
-    state_bytes: u64,
+    /// How much a state's file takes. Until one has been seen, its header is left out.
+    state_bytes: AtomicU64,
     /// Whether a write has failed, and no room has been found since.
     is_doubted: AtomicBool,
     /// Whether the last try for room ran into a quota, which the free space does not show.
@@ -28,7 +37,12 @@ pub(crate) struct Room {
 
 impl Room {
     pub(crate) fn new(folder: &Path, state_bytes: u64) -> Self {
-        Self { folder: folder.into(), state_bytes, is_doubted: false.into(), is_over_quota: false.into() }
+        Self {
+            folder: folder.into(),
+            state_bytes: state_bytes.into(),
+            is_doubted: false.into(),
+            is_over_quota: false.into(),
+        }
     }
 
     /// Takes the news that a state or an update could not be written.
@@ -36,15 +50,39 @@ impl Room {
         self.is_doubted.store(true, Relaxed);
     }
 
-    /// See [`Event::Capacity`](swarmstep_protocol::Event::Capacity). No state may be written or deleted meanwhile.
-    pub(crate) fn capacity(&self) -> Option<u64> {
-        let sizes = state_files(&self.folder).ok()?.into_iter().map(|path| Some(path.metadata().ok()?.len()));
-        let taken: u64 = sizes.sum::<Option<u64>>()?;
-        if self.is_over_quota.load(Relaxed) {
-            return Some(taken);
+    /// See [`Event::Space`](swarmstep_protocol::Event::Space).
+    pub(crate) fn space(&self) -> Option<Space> {
+        let newest = state_files(&self.folder).unwrap_or_default().into_iter().rfind(|path| file::is_of_a_seal(path));
+        if let Some(newest) = newest.and_then(|path| path.metadata().ok()) {
+            self.state_bytes.fetch_max(newest.len(), Relaxed);
         }
-        let stats = fs4::statvfs(self.folder.join(STATES_FOLDER)).ok().filter(|stats| stats.total_space() > 0)?;
-        Some(stats.available_space().saturating_add(taken))
+        let is_over_quota = self.is_over_quota.load(Relaxed);
+        let free_bytes = if is_over_quota { 0 } else { self.free_bytes(STATES_FOLDER)? };
+        // These come after the free space, so that updates which are deleted meanwhile do not count twice.
+        let updates = update_files(&self.folder).unwrap_or_default();
+        let logs = GROWING_FILES.iter().map(|name| self.folder.join(name)).chain(updates);
+        let log_bytes = logs.filter_map(|path| path.metadata().ok()).map(|file| file.len()).sum();
+        Some(Space { free_bytes, state_bytes: self.state_bytes.load(Relaxed), log_bytes, is_over_quota })
+    }
+
+    /// `None` if the file system does not say. The folder of that `name` may be a link to another disk, or be gone.
+    fn free_bytes(&self, name: &str) -> Option<u64> {
+        let stats = fs4::statvfs(self.folder.join(name)).or_else(|_| fs4::statvfs(&self.folder)).ok()?;
+        (stats.total_space() > 0).then(|| stats.available_space().saturating_sub(VOTE_BYTES))
+    }
+
+    fn fits(&self, name: &str, bytes: u64) -> io::Result<()> {
+        if self.free_bytes(name).is_some_and(|free| free < bytes) { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    /// Fails if a state would leave no room for a vote.
+    pub(crate) fn fits_state(&self) -> io::Result<()> {
+        self.fits(STATES_FOLDER, self.state_bytes.load(Relaxed))
+    }
+
+    /// The same for an update of so many bytes.
+    pub(crate) fn fits_update(&self, bytes: u64) -> io::Result<()> {
+        self.fits(UPDATES_FOLDER, bytes)
     }
 
     /// Fails if a state would not fit, or if writes still fail. A file system that does not say is taken to have room.
@@ -53,13 +91,10 @@ impl Room {
     }
 
     fn check_by(&self, try_writing: impl Fn(&Path, u64) -> io::Result<()>) -> Result<(), FolderError> {
-        let is_short = |stats: fs4::FsStats| stats.total_space() > 0 && stats.available_space() < self.state_bytes;
-        if fs4::statvfs(&self.folder).is_ok_and(is_short) {
-            return Err(FolderError::at(&self.folder)(ErrorKind::StorageFull.into()));
-        }
+        self.fits_state().map_err(FolderError::at(&self.folder))?;
         // A quota or a failing disk shows only in a write. That takes the room from others for a moment, so it is not routine.
         if self.is_doubted.swap(false, Relaxed) {
-            for (name, bytes) in [(STATES_FOLDER, self.state_bytes), (UPDATES_FOLDER, 1)] {
+            for (name, bytes) in [(STATES_FOLDER, self.state_bytes.load(Relaxed)), (UPDATES_FOLDER, 1)] {
                 let folder = self.folder.join(name);
                 let tried = try_writing(&folder, bytes);
                 self.is_over_quota
@@ -105,14 +140,15 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::create_dir(folder.path().join(STATES_FOLDER)).unwrap();
         let room = Room::new(folder.path(), 1000);
+        let free_bytes = || room.space().map(|space| space.free_bytes);
         room.doubt();
         assert!(room.check_by(|_, _| Err(ErrorKind::QuotaExceeded.into())).is_err());
-        assert_eq!(room.capacity(), Some(0));
+        assert_eq!(free_bytes(), Some(0));
         // Any other failure must not cost a holder its older checkpoints.
         assert!(room.check_by(|_, _| Err(ErrorKind::Other.into())).is_err());
-        assert!(room.capacity() > Some(1000));
+        assert!(free_bytes() > Some(1000));
         assert!(room.check_by(|_, _| Err(ErrorKind::QuotaExceeded.into())).is_err());
-        assert!(room.check().is_ok() && room.capacity() > Some(1000));
+        assert!(room.check().is_ok() && free_bytes() > Some(1000));
     }
 
     #[test]

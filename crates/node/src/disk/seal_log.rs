@@ -16,7 +16,7 @@ use super::file;
 
 /// The file that holds the chain.
 pub const SEALS_FILE: &str = "seals.log";
-const OLDER_SEALS_FILE: &str = "older-seals.log";
+pub(super) const OLDER_SEALS_FILE: &str = "older-seals.log";
 /// A folder with a file of this name keeps every seal, however large its log grows.
 const KEEP_ALL_FILE: &str = "keep-all-seals";
 /// Where the last record was to lie that was too long to be known for a torn one without its header.

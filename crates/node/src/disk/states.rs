@@ -126,7 +126,7 @@ impl States {
         Ok((states, stored))
     }
 
-    fn path(&self, seal: &Seal) -> PathBuf {
+    pub(crate) fn path(&self, seal: &Seal) -> PathBuf {
         self.folder.join(format!("{:012}-{}.{EXTENSION}", seal.epoch.0, seal.hash()))
     }
 
@@ -182,13 +182,13 @@ impl States {
 /// Has the next read come from the disk, where a file rots, and not from the system's cache.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn forget_cached(file: &File) {
+pub(super) fn forget_cached(file: &File) {
     // SAFETY: the descriptor is open, and the call touches none of this process's memory.
     unsafe { libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::POSIX_FADV_DONTNEED) };
 }
 
 #[cfg(not(target_os = "linux"))]
-fn forget_cached(_: &File) {}
+pub(super) fn forget_cached(_: &File) {}
 
 /// `None` if the header is intact, but holds no seal that this version can decode.
 pub(super) fn read_header(file: File) -> Result<Option<StoredState>, checkpoint::Error> {

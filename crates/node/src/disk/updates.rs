@@ -24,6 +24,7 @@ pub fn update_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     files(&folder.join(UPDATES_FOLDER), EXTENSION)
 }
 
+#[derive(Clone)]
 pub(crate) struct Updates(PathBuf);
 
 impl Updates {

@@ -9,12 +9,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use swarmstep_protocol::{Anchor, Charter, Epoch, Event, JobId, Payload, Seal, VoteFile};
-use swarmstep_tensor::{Chunk, Hash, checkpoint};
+use swarmstep_tensor::{Chunk, Hash, Stage, checkpoint};
 use tracing::warn;
 
 use super::worker::{Reports, Worker, measured};
 use crate::clock::Clock;
-use crate::disk::{self, Folder, JournalCheck, Lock, Page, Room};
+use crate::disk::{self, Deletions, Folder, JournalCheck, Lock, Page, Room};
 use crate::status::Paperwork;
 
 /// With the limit on a worker's backlog, this bounds the seals that wait for a disk that hangs.
@@ -74,9 +74,17 @@ impl Storage {
             reports.finish(job, "write the vote file", written.map(|()| Vec::new()));
         })?;
         let (run, clock, mut journal) = (charter.clone(), Clock::start(), JournalCheck::default());
+        let (base, undeleted_updates, undeleted_states) = (journal.base(), Deletions::default(), Deletions::default());
+        let retry_updates = {
+            let (undeleted, updates) = (undeleted_updates.clone(), updates.clone());
+            move || undeleted.retry(|seal| updates.delete(seal))
+        };
         let updates = Worker::spawn("updates", reports, move |task, reports| match task {
             UpdateTask::Store(job, seal, update) => {
-                let store = || updates.store(&seal, update).inspect_err(|_| room_for_updates.doubt());
+                undeleted_updates.cancel(seal.hash());
+                let fits = room_for_updates.fits_update(seal.charter(&run).bytes(Stage::Update));
+                let store =
+                    || fits.and_then(|()| updates.store(&seal, update)).inspect_err(|_| room_for_updates.doubt());
                 let stored = journal.check(clock.now()).and_then(|()| store()).map(|()| Vec::new());
                 let is_stored = stored.is_ok();
                 reports.finish(job, format_args!("store the update of epoch {}", seal.epoch), stored);
@@ -92,13 +100,18 @@ impl Storage {
             }
             UpdateTask::Delete(seal) => {
                 journal.forget(seal);
-                updates.delete(seal).unwrap_or_else(|error| warn!("cannot delete an update: {error}"));
+                undeleted_updates.note("an update", seal, updates.delete(seal));
             }
         })?;
         let files = Worker::spawn_merging("disk", reports, merge, move |task, reports| match task {
             Task::Store { job, seal, state, checkpoint } => {
-                let stored = states.store(&charter.model, &seal, state, checkpoint).map(|()| Vec::new());
-                let stored = stored.inspect_err(|_| room.doubt());
+                undeleted_states.cancel(seal.hash());
+                base.forget(seal.hash());
+                let store = |()| states.store(&charter.model, &seal, state, checkpoint).map(|()| Vec::new());
+                let stored = room.fits_state().map_err(Into::into).and_then(store).inspect_err(|_| room.doubt());
+                if stored.is_ok() {
+                    base.set(seal.hash(), states.path(&seal));
+                }
                 reports.finish(job, format_args!("store the state of epoch {}", seal.epoch), stored);
             }
             Task::Load(job, seal) => {
@@ -111,14 +124,19 @@ impl Storage {
                 if let Some((stored, updates)) = unreadable.reread() {
                     reports.send(Ok(Event::Reread { stored, updates, unreadable: unreadable.highest_epoch() }));
                 }
-                reports.send(Ok(Event::Capacity(room.capacity())));
+                undeleted_states.retry(|seal| states.delete(seal));
+                retry_updates();
+                reports.send(Ok(Event::Space(room.space())));
                 // If this fails so do the reads, and those say why.
                 let output = states.list().ok().map(|seals| seals.into_iter().map(Payload::hollow).collect());
                 reports.send(Ok(Event::Finished { job, output }));
             }
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
-            Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
+            Task::Delete(seal) => {
+                base.forget(seal);
+                undeleted_states.note("a state", seal, states.delete(seal));
+            }
             Task::Log(new) => seals
                 .iter_mut()
                 .try_for_each(|log| log.append_all(new.iter().map(Seal::unchecked)))

@@ -326,10 +326,16 @@ impl Leader {
         let next = without_those_older(Duration::ZERO);
         // Only a handover voids a resignation, so that is worth one even if it changes nobody.
         let withdraws = consenting.iter().any(|voter| cx.resignations.has(&voter.peer));
+        // Peers keep every handover, and one that was long away needs its trail.
+        let keeps_trail = cx.anchors.is_about_to_forget();
         let seats_steward =
             cx.charter.clauses.steward.is_some_and(|it| old.get(&it).is_none() && next.get(&it).is_some());
-        let is_worth_it =
-            || withdraws || seats_steward || old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS));
+        let is_worth_it = || {
+            withdraws
+                || keeps_trail
+                || seats_steward
+                || old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS))
+        };
         let is_due = match self.short_since {
             Some(since) => cx.since(since) > SWITCH_OFF && next != *old && self.can_go_on(cx, &next),
             None => is_worth_it() && self.could_anchor(cx, &next),

@@ -17,13 +17,13 @@ use crate::transfer::Uplink;
 use crate::types::anchor::{MAX_ORDERS_SHOWN, Voter};
 use crate::types::branch::Rank;
 use crate::types::chain::MAX_SENT;
-use crate::types::ids::{PeerId, PeerKey};
+use crate::types::ids::{PeerId, PeerKey, SealName};
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::wire::action::{JobId, Work};
-use crate::wire::message::{Borrow, Catalogue, Holdings, Label, Message, Visit};
+use crate::wire::message::{Borrow, Catalogue, Holdings, Label, Message, Sought, Visit};
 use crate::wire::note::Refusal;
 use crate::wire::version::VERSION;
 
@@ -38,6 +38,9 @@ const MAX_ORDERS: usize = 64;
 const FEW_ADDRESSES: usize = 12;
 pub(crate) const MAX_ADDRESSES: usize = 76;
 pub(crate) const MAX_STORED: usize = 128;
+/// So many of those are states that visitors have sought, with so many for each epoch.
+const MAX_SOUGHT: usize = 32;
+const NEAREST: usize = 4;
 /// Seals are large, so visitors are told of one loan this often at most.
 const SEAL_GAP: Duration = ms(100);
 
@@ -62,6 +65,8 @@ pub(crate) struct Lender {
     /// Since when orders have waited without one being served.
     unserved_since: Time,
     next_loan_at: Time,
+    /// The last to be sought is first.
+    sought: Vec<Rank>,
 }
 
 /// The peer that is visited.
@@ -83,7 +88,7 @@ impl Lender {
     pub fn on_visit(&mut self, cx: &mut Context, leader: &Sources, from: PeerId, visit: Visit) {
         match visit {
             Visit::Inquire { anchor, widely, orders } => {
-                let (anchors, holdings) = (cx.anchors.news_for(anchor), leader.holdings(cx));
+                let (anchors, holdings) = (cx.anchors.news_for(anchor), leader.holdings(cx, &self.sought));
                 let warrants = cx.anchors.warrants().iter().rev().take(MAX_ORDERS_SHOWN).filter(|_| orders);
                 let warrants = warrants.cloned().collect();
                 let orders = if orders { cx.anchors.orders_to_show() } else { Vec::new() };
@@ -91,6 +96,7 @@ impl Lender {
                     Catalogue { anchors, orders, warrants, holdings, addresses: leader.addresses(cx, widely) };
                 say(cx, from, Visit::Catalogue(Box::new(catalogue)));
             }
+            Visit::Seek(sought) => self.seek(leader.checkpoints, sought),
             Visit::Borrow(borrow) => _ = self.lend(cx, leader, from, borrow),
             Visit::Order(root, chunks) => match self.loans.iter_mut().find(|loan| loan.seal.state_root() == root) {
                 Some(loan) => {
@@ -121,6 +127,18 @@ impl Lender {
             | Visit::Prepared(_)
             | Visit::Enact(..) => cx.refuse(Some(from), Refusal::Malformed),
         }
+    }
+
+    fn seek(&mut self, checkpoints: &Checkpoints, sought: Sought) {
+        let mut found = Vec::from_iter(checkpoints.on_disk());
+        match sought {
+            Sought::Near(epoch) => found.sort_by_key(|rank| rank.epoch.0.abs_diff(epoch.0)),
+            Sought::Seal(name) => found.retain(|rank| SealName::of(rank.seal) == name),
+        }
+        found.truncate(NEAREST);
+        self.sought.retain(|rank| !found.contains(rank));
+        self.sought.splice(..0, found);
+        self.sought.truncate(MAX_SOUGHT);
     }
 
     /// The states on loan.
@@ -235,7 +253,16 @@ fn say(cx: &mut Context, to: PeerId, visit: Visit) {
 }
 
 impl Sources<'_> {
-    fn holdings(&self, cx: &Context) -> Holdings {
+    /// As many of the states on the disk as a catalogue lists, newest first.
+    fn stored(&self, cx: &Context, sought: &[Rank]) -> Vec<Rank> {
+        let mut stored = self.checkpoints.by_interest(cx);
+        stored.sort_by_cached_key(|rank| !sought.contains(rank));
+        stored.truncate(MAX_STORED);
+        stored.sort_by(|one, other| other.cmp(one));
+        stored
+    }
+
+    fn holdings(&self, cx: &Context, sought: &[Rank]) -> Holdings {
         Holdings {
             anchor: cx.anchors.id(),
             is_fresh: cx.anchors.age(cx.now).is_some(),
@@ -244,7 +271,7 @@ impl Sources<'_> {
             saved: cx.anchors.saved(),
             held: self.replica.position().map(|seal| cx.anchors.merit(seal)),
             is_reading: self.checkpoints.is_reading() && self.checkpoints.awaits_file().is_none(),
-            stored: self.checkpoints.on_disk().rev().take(MAX_STORED).collect(),
+            stored: self.stored(cx, sought),
             mark: self.replica.mark.epoch(),
             version: VERSION,
             amendments: cx.anchors.amendments().list().len(),

@@ -225,7 +225,7 @@ impl Peer {
             Event::Reread { stored, updates, unreadable } => {
                 self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
-            Event::Capacity(bytes) => self.checkpoints.on_capacity(&self.cx, bytes),
+            Event::Space(space) => self.checkpoints.on_space(space),
             Event::Unsent { message, chunk } => {
                 self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
             }
@@ -400,6 +400,7 @@ impl Peer {
         self.lender.advance(cx);
         self.checkpoints.lent = self.lender.lent().collect();
         self.checkpoints.proposed_floor = self.anchoring.proposed_floor();
+        self.checkpoints.cannot_vote = self.anchoring.is_out_of_order(cx);
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         Detours::advance(cx, plan, tip.closed);

@@ -26,7 +26,9 @@ const MAX_BACKLOG: usize = 3;
 const MEND_AFTER: Duration = Duration::from_secs(10);
 /// The journals of so many branches that a holder has left are kept until the voters have decided against them,
 /// or its disk is full.
-const MAX_LEFT_BRANCHES: usize = 2;
+const MIN_LEFT_BRANCHES: usize = 2;
+/// Up to so many are, if its user allows that and the disk has room to spare.
+const MAX_LEFT_BRANCHES: usize = 32;
 
 struct Entry {
     seal: Seal,
@@ -76,6 +78,10 @@ impl Journal {
 
     pub fn has(&self, update: Rank) -> bool {
         self.updates.contains_key(&update)
+    }
+
+    pub fn ranks(&self) -> impl Iterator<Item = Rank> {
+        self.updates.keys().copied()
     }
 
     /// About how much room the updates take that are later than `base`.
@@ -137,6 +143,11 @@ impl Journal {
         spent.into_iter().for_each(|rank| cx.act(Action::DeleteUpdate(rank.seal)));
     }
 
+    pub fn clear(&mut self, cx: &mut Context) {
+        self.delete(cx, |_, _| true);
+        (self.base, self.end) = (None, None);
+    }
+
     /// Does without an update that could not be replayed. Its file may be sound, and is left for the next start.
     pub fn forget(&mut self, update: Rank) {
         self.updates.remove(&update);
@@ -177,8 +188,17 @@ impl Checkpoints {
     }
 
     /// Syncs a holder's new state: as an update if it has the one before, and whole if not or if it `is_stored` anyway.
-    pub(super) fn journal(&mut self, cx: &mut Context, held: &Held, is_stored: bool, exchange: &Exchange) {
-        let is_cramped = self.is_cramped(cx);
+    /// After the `longest` run of updates it stores both.
+    pub(super) fn journal(
+        &mut self,
+        cx: &mut Context,
+        held: &Held,
+        is_stored: bool,
+        longest: u64,
+        exchange: &Exchange,
+    ) {
+        // One that is stuck must fall behind another disk before it may delete its journal.
+        let is_cramped = self.is_cramped(cx) || self.is_stuck(cx);
         let (journal, seal) = (&mut self.journal, &held.seal);
         if journal.end == Some(seal.rank()) {
             return;
@@ -196,8 +216,7 @@ impl Checkpoints {
                 .insert(seal.rank(), Entry { seal: seal.clone(), writing: Some((job, cx.now)), was_found: false });
             seal.rank()
         });
-        let is_long =
-            journal.updates.range(journal.base.unwrap_or_default()..).count() as u64 > cx.charter.longest_journal();
+        let is_long = journal.updates.range(journal.base.unwrap_or_default()..).count() as u64 > longest;
         // Each state that waits to be written stays in memory.
         if is_stored || (journal.end.is_none() || is_long) && !self.is_writing() {
             self.rebase(cx, held);
@@ -215,6 +234,9 @@ impl Checkpoints {
     /// Stores a state whole. What it replaces is deleted once it is synced.
     pub(super) fn rebase(&mut self, cx: &mut Context, held: &Held) {
         let rank = held.seal.rank();
+        if !self.stored.contains_key(&rank) && self.would_block_saving(cx, false) {
+            return;
+        }
         self.store(cx, &held.seal, &held.state, false);
         (self.journal.base, self.journal.end) = (Some(rank), Some(rank));
         if self.stored[&rank].condition == Condition::Verified {
@@ -289,15 +311,24 @@ impl Checkpoints {
             cx.anchors.tier(end) == Tier::BelowFloor || has_fresh_head(cx, ours) && cx.anchors.lacks_head(end)
         };
         let mut ends =
-            Vec::from_iter(ways.iter().map(|&(_, end)| end).filter(|end| is_last(end) && !is_ruled_out(end)));
+            Vec::from_iter(ways.iter().map(|&(_, end)| end).filter(|end| !is_ruled_out(end) && is_last(end)));
         // A peer leaves a branch for a longer one. So the shortest are those that it was on when it last heard of a quorum.
         ends.sort_by_key(|end| (Reverse(cx.anchors.tier(end)), end.rank()));
         ends.dedup_by_key(|end| end.rank());
-        ends.truncate(MAX_LEFT_BRANCHES);
+        ends.truncate(self.left_branches_allowed(cx, ends.len()));
         let kept = ways.iter().filter(|(_, end)| ends.iter().any(|it| it.rank() == end.rank()));
         kept.flat_map(|&(base, end)| self.journal.between(base, end).into_iter().chain([base]))
             .map(|seal| seal.rank())
             .collect()
+    }
+
+    /// How many it keeps of the journals of `left` branches.
+    fn left_branches_allowed(&self, cx: &Context, left: usize) -> usize {
+        let branch_bytes = self.file_bytes(cx) + cx.charter.longest_journal() * cx.charter.bytes(Stage::Update);
+        let further =
+            (self.unused_history_bytes(cx) / branch_bytes).min((MAX_LEFT_BRANCHES - MIN_LEFT_BRANCHES) as u64);
+        let fitting = left.saturating_sub(usize::from(!self.can_spare(cx, branch_bytes)));
+        fitting.clamp(MIN_LEFT_BRANCHES, MIN_LEFT_BRANCHES + further as usize)
     }
 
     /// Deletes what is no better than `seal`, but for what is guarded, is on a `left` branch or `stays`.
@@ -319,8 +350,9 @@ impl Checkpoints {
         let found = self.journal.updates.iter().filter(|(_, it)| it.was_found && unlisted.is_some());
         let kept: Vec<Rank> = found.map(|(&rank, _)| rank).chain(left).collect();
         self.delete(cx, |cx, old| {
-            let is_replaced = !old.checkpoint || checkpoint && !old.is_savable();
-            is_replaced && !guarded.contains(&old.seal.rank()) && merit(cx, &old.seal) < merit(cx, seal)
+            old.is_replaced_by_later(checkpoint)
+                && !guarded.contains(&old.seal.rank())
+                && merit(cx, &old.seal) < merit(cx, seal)
         });
         let is_kept = |update: Rank| kept.contains(&update) || stays(update);
         // Peers that are away need the last updates before a base as much as those after it.

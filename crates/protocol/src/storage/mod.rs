@@ -9,6 +9,7 @@
 mod archive;
 mod journal;
 mod records;
+mod relief;
 mod repair;
 mod reserve;
 mod resume;
@@ -33,6 +34,7 @@ use self::repair::Copies;
 pub(crate) use self::reserve::Demand;
 use self::reserve::Reservation;
 use self::resume::Resume;
+use self::room::Room;
 use self::scrub::Checks;
 use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
 pub use self::wear::MAX_DAILY_WRITES;
@@ -81,6 +83,11 @@ impl Stored {
     fn is_held(&self) -> bool {
         self.is_savable() && self.condition == Condition::Verified
     }
+
+    /// Whether it goes as soon as a later state is stored, which is a `checkpoint` or not.
+    fn is_replaced_by_later(&self, checkpoint: bool) -> bool {
+        !self.checkpoint || checkpoint && !self.is_savable()
+    }
 }
 
 #[derive(Default)]
@@ -108,16 +115,17 @@ pub(crate) struct Checkpoints {
     last_due: Option<Seal>,
     /// See [`Start::history_bytes`](crate::Start::history_bytes).
     history_bytes: u64,
-    /// See [`Event::Capacity`](crate::Event::Capacity).
-    capacity_bytes: Option<u64>,
-    /// What the journal took when that was measured.
-    measured_journal_bytes: u64,
+    room: Room,
+    /// Since when the disk has been full, and under which floor. See [`relief`].
+    full_since: Option<(Time, Rank)>,
     /// The states on loan to visitors. They are kept, since the organiser may be about to order a rollback to one.
     pub lent: Vec<Rank>,
     /// The floor that is being voted on. It is not deleted for room, since a slow ballot outlasts many checkpoints.
     pub proposed_floor: Option<Rank>,
     /// Whether the peer has caught up in a lively round on the branch of a fresh anchor, with a seat or without.
     pub is_in_touch: bool,
+    /// Whether its vote file has long been unwritable.
+    pub cannot_vote: bool,
 }
 
 impl Checkpoints {
@@ -291,7 +299,8 @@ impl Checkpoints {
                 self.delete_spent_bases(cx);
             }
         }
-        self.review_left_branches(cx, replica.tip(), is_full);
+        self.review_left_branches(cx, replica.tip(), replica.mark.has_failed() && self.may_be_full(cx));
+        self.relieve(cx, replica.tip());
         self.advance_checks(cx, replica.tip());
         self.plan_resuming(cx, replica);
         if self.loading.is_none() {
@@ -332,7 +341,8 @@ impl Checkpoints {
         if seal.is_checkpoint() && (self.stride.get() > 1 || self.stride.is_stuck()) {
             self.disk_failed_at = Some(cx.now);
         }
-        let is_checkpoint = seal.is_checkpoint() && self.has_room(cx, seal) && has_time;
+        let is_checkpoint =
+            seal.is_checkpoint() && self.has_room(cx, seal) && has_time && self.is_worth_its_room(cx, seal);
         if is_checkpoint {
             self.store(cx, seal, &held.state, true);
         }
@@ -347,13 +357,20 @@ impl Checkpoints {
         {
             self.store(cx, &due, &held.state, true);
         }
-        self.journal(cx, held, is_checkpoint, exchange);
+        self.journal(cx, held, is_checkpoint, cx.charter.longest_journal(), exchange);
+    }
+
+    fn is_worth_its_room(&self, cx: &Context, checkpoint: &Seal) -> bool {
+        has_holders(checkpoint) || !self.would_block_saving(cx, true)
+    }
+
+    /// Nothing is deleted while it is written, cannot be read, or is reserved.
+    fn can_delete(&self, rank: Rank) -> bool {
+        self.seal_of(rank).is_some() && !self.checks.retry_of(rank).has_failed() && !self.is_reserved(rank)
     }
 
     fn delete(&mut self, cx: &mut Context, which: impl Fn(&Context, &Stored) -> bool) {
-        let spent = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_)) && which(cx, it));
-        let spent = spent.filter(|it| !self.checks.retry_of(it.seal.rank()).has_failed());
-        let spent = spent.filter(|it| !self.is_reserved(it.seal.rank()));
+        let spent = self.stored.values().filter(|it| which(cx, it) && self.can_delete(it.seal.rank()));
         for name in spent.map(|stored| stored.seal.checkpoint()).collect::<Vec<_>>() {
             let was_checkpoint = self.stored.remove(&name.rank).is_some_and(|stored| stored.checkpoint);
             // Two branches can seal the very same update. The checkpoint is held for as long as either file is.
@@ -365,6 +382,7 @@ impl Checkpoints {
             if was_checkpoint && !self.stored.values().any(is_twin) {
                 cx.note(Note::Dropped { epoch: name.rank.epoch, state: name.state });
             }
+            self.room.deleted.push(name.rank.seal);
             cx.act(Action::Delete(name.rank.seal));
         }
     }

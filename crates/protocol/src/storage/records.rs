@@ -39,8 +39,7 @@ impl Record {
         let is_before_floor = || {
             let by_tip = in_tip == Some(true) && tip.descent_from(&anchor.floor) == Some(true);
             let is_refuted = tip.disowns(seal) && tip.proves_descent_from(&anchor.floor);
-            seal.epoch < anchor.floor.rank.epoch
-                && (by_tip || anchor.has_passed(name.rank) == Some(true) && !is_refuted)
+            seal.epoch < anchor.floor.rank.epoch && (by_tip || log.has_passed(name.rank) && !is_refuted)
         };
         let is_undone = || {
             let is_later = seal.eras.rollback < order.rollback && seal.epoch > order.floor.rank.epoch;
@@ -104,7 +103,7 @@ impl Checkpoints {
 
     /// Brings the records up to date. A state that can never be saved has none.
     pub(super) fn review(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let before = std::mem::take(&mut self.records);
+        let (before, mut records) = (&self.records, Vec::with_capacity(self.stored.len()));
         for Stored { seal, checkpoint, condition } in self.stored.values() {
             let asked = self.reservation.as_ref().and_then(|it| it.era_of(seal.rank()));
             let reserved = match before.get(&seal.hash()) {
@@ -113,7 +112,7 @@ impl Checkpoints {
                 _ => asked,
             };
             if let Some(era) = reserved.filter(|&era| era > cx.anchors.id().era) {
-                self.records.insert(seal.hash(), Record::Reserved { era });
+                records.push((seal.hash(), Record::Reserved { era }));
                 continue;
             }
             // The state at which a peer left off can be a copy of a checkpoint too.
@@ -127,7 +126,10 @@ impl Checkpoints {
             if new == Record::SetAside && old != new {
                 cx.note(Note::SetAside { epoch: seal.epoch, state: seal.state_root() });
             }
-            self.records.insert(seal.hash(), new);
+            records.push((seal.hash(), new));
+        }
+        if records.len() != before.len() || records.iter().any(|(seal, record)| before.get(seal) != Some(record)) {
+            self.records = Records::from_iter(records);
         }
     }
 }

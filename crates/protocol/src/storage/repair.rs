@@ -193,7 +193,9 @@ impl Checkpoints {
         let (tip, held) = (replica.tip(), replica.held().map(|held| &held.seal));
         let mut names = self.listed(cx, tip);
         names.extend(cx.anchors.saved().into_iter().chain([cx.anchors.newest().floor]));
-        names.extend(held.filter(|seal| seal.is_checkpoint()).map(|seal| seal.checkpoint()));
+        names.extend(
+            held.filter(|seal| seal.is_checkpoint() && self.is_worth_its_room(cx, seal)).map(|seal| seal.checkpoint()),
+        );
         names.extend(self.copies.fetching.values().map(|fetch| fetch.seal.checkpoint()));
         names.sort_unstable();
         names.dedup();

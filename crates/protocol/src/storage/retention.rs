@@ -1,5 +1,7 @@
 //! When a checkpoint may be deleted. What that goes by is in the [`records`](super::records).
 
+use std::collections::BTreeSet;
+
 use super::{Checkpoints, Stored};
 use crate::format::checkpoint_record::Record;
 use crate::runtime::context::Context;
@@ -11,10 +13,9 @@ use crate::wire::message::Report;
 /// Checkpoints pile up while no quorum backs a peer, since it may then delete none. It stores no more than so many beyond
 /// the floor on its branch, and three times as many on all.
 const MAX_UNSAVED: usize = 8;
-/// Older checkpoints leave room for so many states: the next checkpoint, and the one that must fit for a mark to be written.
-const SPARE_STATES: usize = 2;
-/// Beside the past floors it keeps no more older checkpoints than so many, so that a visitor can be told of them all.
-const MAX_RECENT: usize = 64;
+/// It keeps no more older checkpoints than so many. Each has its seal in memory and a record in the vote file, which is
+/// written with every vote.
+const MAX_OLDER: usize = 1024;
 
 impl Checkpoints {
     fn record(&self, rank: Rank) -> Option<Record> {
@@ -30,6 +31,29 @@ impl Checkpoints {
     pub(super) fn is_reserved(&self, rank: Rank) -> bool {
         matches!(self.record(rank), Some(Record::Reserved { .. }))
             || self.reservation.as_ref().is_some_and(|it| it.is_of(rank))
+    }
+
+    /// Whether it is kept only while there is room for it.
+    pub(super) fn is_optional(&self, rank: Rank) -> bool {
+        matches!(self.record(rank), Some(Record::Superseded | Record::Undone | Record::Spare))
+    }
+
+    /// Those checkpoints, oldest first.
+    pub(super) fn optional(&self) -> impl DoubleEndedIterator<Item = Rank> {
+        self.checkpoints().filter(|&rank| self.is_optional(rank))
+    }
+
+    /// How much more its user allows it to keep of what it could do without.
+    pub(super) fn unused_history_bytes(&self, cx: &Context) -> u64 {
+        self.history_bytes.saturating_sub(self.optional().count() as u64 * self.file_bytes(cx))
+    }
+
+    /// The states on the disk that a visitor is most likely to want, and then the others, each newest first.
+    pub fn by_interest(&self, cx: &Context) -> Vec<Rank> {
+        let past = BTreeSet::from_iter(cx.anchors.newest().past.iter().map(|past| past.seal));
+        let mut all = Vec::from_iter(self.on_disk().rev());
+        all.sort_by_cached_key(|&rank| self.is_optional(rank) && !past.contains(&rank.seal));
+        all
     }
 
     /// Whether a log that old disks have forked may have saved it.
@@ -48,7 +72,7 @@ impl Checkpoints {
     }
 
     /// The floor and the later checkpoints that are unsaved, oldest first.
-    fn unsaved<'a>(&'a self, cx: &Context, tip: &'a Seal) -> impl Iterator<Item = Rank> + use<'a> {
+    pub(super) fn unsaved<'a>(&'a self, cx: &Context, tip: &'a Seal) -> impl Iterator<Item = Rank> + use<'a> {
         let floor = cx.anchors.newest().floor.rank;
         let savable = self.stored.range(floor..).filter(|(_, it)| it.is_savable()).map(|(&rank, _)| rank);
         savable.filter(move |&rank| rank == floor || self.is_unsaved(tip, rank))
@@ -68,7 +92,7 @@ impl Checkpoints {
         is_bounded && self.unsaved(cx, tip).count() <= 3 * MAX_UNSAVED
     }
 
-    /// Deletes the oldest checkpoints beyond the floor until there is room for `tip`'s. Holders that filled up at different
+    /// Gives up the oldest checkpoints beyond the floor until there is room for `tip`'s. Holders that filled up at different
     /// times would otherwise never again have one in common. The peer must be backed, so that its floor is the newest.
     /// It has then signed a receipt for no later checkpoint but the `pinned`. Those that it reports to the leader stay
     /// too, or a slow disk would lose each checkpoint to its queue of writes before an anchor could name it.
@@ -80,7 +104,16 @@ impl Checkpoints {
         for oldest in
             self.unsaved(cx, tip).filter(|rank| *rank < tip.rank() && !kept.contains(rank)).collect::<Vec<_>>()
         {
-            if !self.has_room(cx, tip) {
+            if self.has_room(cx, tip) || !self.can_delete(oldest) {
+                continue;
+            }
+            let bytes = self.file_bytes(cx);
+            if self.unused_history_bytes(cx) >= bytes
+                && self.can_spare(cx, bytes)
+                && self.optional().count() < MAX_OLDER
+            {
+                self.records.insert(oldest.seal, Record::Spare);
+            } else {
                 self.delete(cx, |_, stored| stored.seal.rank() == oldest);
             }
         }
@@ -110,6 +143,15 @@ impl Checkpoints {
         // Epochs may have been backed on this disk's word, even if it is no longer a holder's or is writing a newer base.
         let bases = self.bases_beyond(anchor.body.floor.rank, tip);
         kept.extend(&bases);
+        let mut kept = BTreeSet::from_iter(kept);
+        // A forked log, or an order that has yet to come here, may have saved one that the floor rules out.
+        for stored in self.stored.values().filter(|it| it.checkpoint && !kept.contains(&it.seal.rank())) {
+            if let Some(record @ Record::Unnamed { .. }) = self.records.get_mut(&stored.seal.hash())
+                && !anchor.body.keeps(&stored.seal.checkpoint())
+            {
+                *record = Record::Spare;
+            }
+        }
         kept.extend(self.worth_keeping(cx, &kept));
         self.delete(cx, |_, stored| stored.checkpoint && !kept.contains(&stored.seal.rank()));
         if !holds {
@@ -148,30 +190,38 @@ impl Checkpoints {
         let floor = anchor.floor.rank;
         // Whatever branch this peer is on, the voters may be on another by now, and have saved a checkpoint of that.
         let is_next = |rank: Rank| {
-            let is_allowed = anchor.tier(&self.stored[&rank].seal) > Tier::BelowFloor;
-            rank > floor && (is_allowed || tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch))
+            let is_allowed = || anchor.tier(&self.stored[&rank].seal) > Tier::BelowFloor;
+            rank > floor
+                && self.record(rank) != Some(Record::Spare)
+                && (is_allowed() || tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch))
         };
         let is_needed = |&it: &Rank| it == floor || is_next(it) || self.may_have_been_saved(it) || self.is_in_doubt(it);
         self.checkpoints().filter(|it| is_needed(it) || self.is_reserved(*it)).collect()
     }
 
     /// As many older checkpoints as its user allows, and as the disk has room for beside the states that are `needed`.
-    fn worth_keeping(&self, cx: &Context, needed: &[Rank]) -> Vec<Rank> {
-        let states = |bytes: u64| usize::try_from(bytes / cx.charter.state_bytes().max(1)).unwrap_or(usize::MAX);
+    fn worth_keeping(&self, cx: &Context, needed: &BTreeSet<Rank>) -> Vec<Rank> {
         let staying = self.stored.iter().filter(|(rank, it)| !it.checkpoint || needed.contains(rank)).count();
-        let staying = staying + usize::from(self.awaits_reserved());
-        let room = self.capacity_bytes.map_or(usize::MAX, states).saturating_sub(staying + SPARE_STATES);
+        let room = self.room_for_older(cx, staying + usize::from(self.awaits_reserved()));
+        let history_bytes = if is_on_trial(cx.anchors.newest()) { u64::MAX } else { self.history_bytes };
+        let most = (history_bytes / self.file_bytes(cx)).min(MAX_OLDER as u64) as usize;
+        self.older_by_worth(cx).into_iter().take(most).filter(|rank| !needed.contains(rank)).take(room).collect()
+    }
+
+    /// The past floors and the optional checkpoints, those first that it gives up last.
+    pub(super) fn older_by_worth(&self, cx: &Context) -> Vec<Rank> {
         let anchor = cx.anchors.newest();
         let past = anchor.past_by_lifetime().filter_map(|past| self.checkpoints().find(|rank| rank.seal == past.seal));
         let undone = self.checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
-        // A rollback may have been a mistake. So until the run has saved something new, only a lack of room deletes any.
-        let is_on_trial = anchor.floor.rank.rollback != anchor.rollback;
-        let (first, last) = if is_on_trial { (undone, None) } else { (None, undone) };
+        let (first, last) = if is_on_trial(anchor) { (undone, None) } else { (None, undone) };
         let best = Vec::from_iter(first.into_iter().chain(past).chain(last));
-        let is_older = |rank: Rank| matches!(self.record(rank), Some(Record::Superseded | Record::Undone));
-        let recent = self.checkpoints().rev().filter(|it| is_older(*it) && !best.contains(it) && !needed.contains(it));
-        let most = if is_on_trial { usize::MAX } else { states(self.history_bytes) };
-        let allowed = best.iter().copied().chain(recent.take(MAX_RECENT)).take(most);
-        allowed.filter(|rank| !needed.contains(rank)).take(room).collect()
+        let others = self.optional().rev().filter(|rank| !best.contains(rank));
+        let (spare, saved): (Vec<_>, _) = others.partition(|&rank| self.record(rank) == Some(Record::Spare));
+        [best, saved, spare].concat()
     }
+}
+
+/// A rollback may have been a mistake. So until the run has saved something new, only a lack of room deletes any checkpoint.
+fn is_on_trial(anchor: &AnchorBody) -> bool {
+    anchor.floor.rank.rollback != anchor.rollback
 }

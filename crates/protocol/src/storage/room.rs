@@ -1,33 +1,143 @@
-//! Keeps a journal from taking the room that the next state needs. Only a new state can replace a journal, so a holder
-//! that let it grow that far could never store or tell anything again.
+//! The one account of the disk's room, by which a peer decides what to write and what to keep.
+//!
+//! Its *capacity* is what is free, and what the states and updates take that the peer could delete. Nothing else in the
+//! folder counts. Only a new state can replace a journal or a checkpoint, so a peer that has no room for one is stuck.
 
-use swarmstep_tensor::Stage;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use swarmstep_tensor::{Hash, Stage};
 
 use super::Checkpoints;
+use super::scrub::LIST_EVERY;
 use crate::runtime::context::Context;
+use crate::wire::event::Space;
+
+/// Room that another program has taken costs no checkpoint until it has been gone for this long.
+const LASTING_SHORTAGE: Duration = Duration::from_secs(600);
+/// That time is counted in listings, so that it does not pass while the machine sleeps.
+const LISTINGS_KEPT: usize = (LASTING_SHORTAGE.as_millis() / LIST_EVERY.as_millis()) as usize;
+
+/// What a peer can do without leaves room for so many states: the next checkpoint, and the one that must fit for a mark
+/// to be written. A peer with one state in memory puts up to another on its shelf.
+fn spare_states(cx: &Context) -> u64 {
+    2 + u64::from(cx.one_state)
+}
+
+#[derive(Default)]
+pub(super) struct Room {
+    /// What the driver last said.
+    space: Option<Space>,
+    /// For each recent listing since the disk last had room to spare, oldest first, the bytes that were free or in any of the peer's files.
+    totals: VecDeque<u64>,
+    /// The capacity, if the disk says.
+    present_bytes: Option<u64>,
+    /// The same, with what other programs have taken only lately.
+    lasting_bytes: Option<u64>,
+    /// The states that were deleted after the running listing began, and so are still in it.
+    pub deleted: Vec<Hash>,
+}
 
 impl Checkpoints {
-    /// Takes an [`Event::Capacity`](crate::Event::Capacity).
-    pub fn on_capacity(&mut self, cx: &Context, bytes: Option<u64>) {
-        (self.capacity_bytes, self.measured_journal_bytes) = (bytes, self.journal.bytes_after(cx, None));
+    /// Takes an [`Event::Space`](crate::Event::Space).
+    pub fn on_space(&mut self, space: Option<Space>) {
+        self.room.space = space;
+    }
+
+    /// Works out the capacity, from the states that were `listed` as the free space was measured.
+    pub(super) fn measure_room(&mut self, cx: &Context, listed: &BTreeSet<Hash>) {
+        let Some(space) = self.room.space else { return self.room = Room::default() };
+        let own = self.stored.keys().map(|rank| &rank.seal).chain(&self.room.deleted);
+        let states = own.filter(|seal| listed.contains(seal)).count() as u64;
+        let updates = self.journal.synced_seals().filter(|seal| seal.update.is_some()).count() as u64;
+        let (state_bytes, journal_bytes) = (self.file_bytes(cx), updates * cx.charter.bytes(Stage::Update));
+        let older = self.optional().count() as u64;
+        let totals = &mut self.room.totals;
+        // With no shortage, the peer must not grow into room that others have taken. With a quota the earlier figures
+        // were too high, and it is probably this peer's own files that have reached it.
+        if space.free_bytes >= spare_states(cx) * state_bytes || space.is_over_quota {
+            totals.clear();
+        } else if !self.checks.has_listed && older > 0 {
+            // The last life had room for these and the floor, and a shortage may have begun only just now.
+            totals.push_back((older + 1 + spare_states(cx)) * state_bytes + space.log_bytes);
+        }
+        let for_states = space.free_bytes.saturating_add(states * state_bytes);
+        totals.push_back(for_states.saturating_add(space.log_bytes));
+        if totals.len() > LISTINGS_KEPT {
+            totals.pop_front();
+        }
+        self.room.present_bytes = Some(for_states.saturating_add(journal_bytes));
+        self.room.lasting_bytes =
+            totals.iter().max().map(|total| (total - space.log_bytes).saturating_add(journal_bytes));
+    }
+
+    /// How much a state takes on the disk.
+    pub(super) fn file_bytes(&self, cx: &Context) -> u64 {
+        self.room.space.map_or(1, |space| space.state_bytes).max(cx.charter.state_bytes())
+    }
+
+    pub(super) fn capacity_bytes(&self) -> Option<u64> {
+        self.room.present_bytes
+    }
+
+    /// What its states and updates take, once those that are being written are there.
+    fn taken_bytes(&self, cx: &Context) -> u64 {
+        self.stored.len() as u64 * self.file_bytes(cx) + self.journal.bytes_after(cx, None)
+    }
+
+    fn free_bytes(&self, cx: &Context) -> Option<u64> {
+        Some(self.capacity_bytes()?.saturating_sub(self.taken_bytes(cx)))
+    }
+
+    /// Whether the disk has no room for a state, or does not say.
+    pub(super) fn may_be_full(&self, cx: &Context) -> bool {
+        self.checks.has_listed && self.free_bytes(cx).is_none_or(|free| free < self.file_bytes(cx))
+    }
+
+    /// Whether no state would fit even if the disk had all the room that it has lately had.
+    pub(super) fn is_lastingly_full(&self, cx: &Context) -> bool {
+        self.room.lasting_bytes.is_some_and(|bytes| bytes < self.taken_bytes(cx) + self.file_bytes(cx))
+    }
+
+    /// For how many older checkpoints there is room, beside the journal and so many states that are `staying`.
+    pub(super) fn room_for_older(&self, cx: &Context, staying: usize) -> usize {
+        let Some(bytes) = self.room.lasting_bytes else { return usize::MAX };
+        let states = bytes.saturating_sub(self.journal.bytes_after(cx, None)) / self.file_bytes(cx);
+        let states = states.saturating_sub(staying as u64 + spare_states(cx));
+        usize::try_from(states).unwrap_or(usize::MAX)
+    }
+
+    /// Whether so many more bytes would still leave the spare room.
+    pub(super) fn can_spare(&self, cx: &Context, bytes: u64) -> bool {
+        self.free_bytes(cx).is_none_or(|free| free >= bytes + spare_states(cx) * self.file_bytes(cx))
+    }
+
+    /// Whether a state fits now, and would not after so many more bytes.
+    pub(super) fn takes_last_room(&self, cx: &Context, bytes: u64) -> bool {
+        let state_bytes = self.file_bytes(cx);
+        self.free_bytes(cx).is_some_and(|free| (state_bytes..state_bytes + bytes).contains(&free))
+    }
+
+    /// Whether a state that cannot be saved would take the room of the next that can, even after what it replaces has gone.
+    pub(super) fn would_block_saving(&self, cx: &Context, checkpoint: bool) -> bool {
+        self.takes_last_room(cx, self.file_bytes(cx).saturating_sub(self.journal.bytes_after(cx, None)))
+            && !self.stored.values().any(|old| old.is_replaced_by_later(checkpoint))
     }
 
     /// Whether the disk is so nearly full that the state should be stored whole, in place of the next update.
     pub(super) fn is_cramped(&self, cx: &Context) -> bool {
-        let (Some(capacity_bytes), state_bytes) = (self.capacity_bytes, cx.charter.state_bytes()) else { return false };
-        let taken_bytes = self.stored.len() as u64 * state_bytes + self.journal.bytes_after(cx, None);
-        let free_bytes = capacity_bytes.saturating_add(self.measured_journal_bytes).saturating_sub(taken_bytes);
-        let (base, update_bytes) = (self.journal.base(), cx.charter.bytes(Stage::Update));
-        let wanted_bytes = if self.journal.bytes_after(cx, base) + update_bytes >= state_bytes {
-            // One is for the next state, and one for the marks that are written meanwhile.
-            2 * state_bytes
+        let (base, state_bytes) = (self.journal.base(), self.file_bytes(cx));
+        let update_bytes = cx.charter.bytes(Stage::Update);
+        let margin_bytes = if self.journal.bytes_after(cx, base) + update_bytes >= state_bytes {
+            // This is for the marks that are written while the next state is.
+            state_bytes
         } else if base.and_then(|base| self.stored.get(&base)).is_some_and(|base| !base.checkpoint) {
             // A short journal is worth a whole state's writing only at the last moment. The eighth is for seals and logs.
-            state_bytes + state_bytes / 8
+            state_bytes / 8
         } else {
-            // A checkpoint is not replaced, so a state would take more room than the journal does.
-            return false;
+            // A checkpoint is not replaced, so no state will fit either, and the journal pauses until the next.
+            0
         };
-        (state_bytes..wanted_bytes + update_bytes).contains(&free_bytes)
+        self.takes_last_room(cx, margin_bytes + update_bytes)
     }
 }

@@ -3,7 +3,7 @@
 //! A state is given up only when it is known to be gone or damaged. One that is merely unreadable does not count as held,
 //! is not deleted, and is read again after a pause.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::{Checkpoints, Condition, DISK_DOUBTED_FOR, Stored, check_found};
@@ -18,7 +18,7 @@ use crate::wire::action::{JobId, Work};
 use crate::wire::start::StoredState;
 
 /// The states on the disk are listed this often, so that one that was removed soon stops counting.
-const LIST_EVERY: Duration = ms(2000);
+pub(super) const LIST_EVERY: Duration = ms(2000);
 /// Those that count are read through at this average pace, and no oftener than this, so that rot is found.
 const REREAD_PACE: BytesPerSecond = BytesPerSecond(1_000_000);
 const MIN_REREAD_GAP: Duration = ms(20_000);
@@ -139,25 +139,28 @@ impl Checkpoints {
             || !self.checks.missing.is_empty()
             || self.journal.base().is_some()
             || self.set_aside().next().is_some()
-            || self.stored.values().any(|stored| stored.checkpoint);
+            || self.stored.values().any(|stored| stored.checkpoint || self.wear.was_full);
         if is_needed && self.checks.listing.is_none() && cx.now - self.checks.listed_at >= LIST_EVERY {
             (self.checks.listing, self.checks.listed_at) = (Some(cx.run(Work::List)), cx.now);
+            self.room.deleted.clear();
         }
     }
 
     /// Takes a job's result if the job is the listing. A state that is not in it stops counting, until a read decides.
     pub(super) fn on_listed(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         let Some(listed) = self.checks.listing.take_if(|ours| *ours == job).and(output) else { return };
+        let listed = BTreeSet::from_iter(listed.iter().map(|it| it.hash()));
+        self.measure_room(cx, &listed);
         self.checks.has_listed = true;
         let is_writing = |rank| self.stored.get(&rank).is_some_and(|it| matches!(it.condition, Condition::Writing(_)));
-        let is_back = |rank: Rank| !is_writing(rank) && listed.iter().any(|it| it.hash() == rank.seal);
+        let is_back = |rank: Rank| !is_writing(rank) && listed.contains(&rank.seal);
         for (rank, back) in Vec::from_iter(self.checks.missing.extract_if(.., |&rank, _| is_back(rank))) {
             self.stored.entry(rank).or_insert(back);
             // A copy that is being fetched goes on until this one has been read.
             self.checks.doubted.entry(rank).or_default().fail(cx);
         }
         for (&rank, stored) in &mut self.stored {
-            if !matches!(stored.condition, Condition::Writing(_)) && listed.iter().all(|it| it.hash() != rank.seal) {
+            if !matches!(stored.condition, Condition::Writing(_)) && !listed.contains(&rank.seal) {
                 stored.condition = Condition::Unread;
                 self.checks.doubted.entry(rank).or_default();
             }

@@ -1,5 +1,7 @@
 //! What a holder signs for, keeps, deletes, and goes on from.
 
+use swarmstep_tensor::{Dtype, Fixed};
+
 use super::*;
 use crate::fixtures::{
     CHARTER, ORGANISER, VERIFIER, after_rollback, chunks, closing, context, peer, roster, sealed, skipping,
@@ -7,7 +9,7 @@ use crate::fixtures::{
 use crate::replica::high_water_mark::Mark;
 use crate::types::anchor::{Anchor, Cast, Certificate, Order, Phase, Proof, Voter};
 use crate::types::ids::{FileId, InvitationId};
-use crate::{AnchorBody, Ballot, Body, Epoch, Eras, FakeSigner, Signer};
+use crate::{AnchorBody, Ballot, Body, Charter, Epoch, Eras, FakeSigner, Signer, Space};
 
 /// A history whose state at each epoch is `chunks(epoch)`, from epoch 0 on.
 fn history(epochs: u64) -> Vec<Seal> {
@@ -536,4 +538,66 @@ fn a_holder_whose_disk_is_slow_keeps_the_checkpoints_that_it_reports_and_skips_t
     let mut cx = anchored(&[&seals[10]], 3);
     checkpoints.make_room(&mut cx, &seals[110], None);
     assert!(checkpoints.holds(&seals[20].checkpoint()) && !checkpoints.has_room(&cx, &seals[110]));
+}
+
+#[test]
+fn a_holder_that_may_keep_more_keeps_its_oldest_unsaved_checkpoint_as_it_makes_room() {
+    let seals = history(110);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding(seals[..=100].iter().step_by(10).skip(1), 1));
+    checkpoints.make_room(&mut cx, &seals[110], None);
+    checkpoints.delete_superseded(&mut cx, &seals[110], None, true);
+    assert!(checkpoints.has_room(&cx, &seals[110]));
+    assert_eq!(epochs(&checkpoints)[..3], [10, 20, 40]);
+}
+
+#[test]
+fn a_holder_that_may_keep_more_keeps_the_journals_of_further_branches_though_its_mark_fails() {
+    let seals = history(10);
+    let ends = [1, 2, 3, 4, 5].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
+    let ends = ends.map(|checkpoint| sealed(closing(&checkpoint, 0, &chunks(-1.0))));
+    for (free_bytes, kept) in [(u64::MAX, 5), (0, 1)] {
+        let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([], 1000));
+        for end in &ends {
+            let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
+            checkpoints.stored.insert(end.rank(), base);
+            let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+            replica.resume(&mut cx, end.clone(), chunks(-1.0).into());
+            checkpoints.rebase(&mut cx, replica.held().unwrap());
+        }
+        checkpoints.checks.has_listed = true;
+        checkpoints.on_space(Some(Space { free_bytes, state_bytes: 1, log_bytes: 0, is_over_quota: false }));
+        checkpoints.measure_room(&cx, &ends.iter().map(|end| end.hash()).collect());
+        let replica = Replica::new(ends[4].clone(), Mark::failed());
+        checkpoints.advance(&mut cx, &replica, ends[4].plan(), None, &mut Exchange::default());
+        assert_eq!(checkpoints.stored.len(), kept);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 107")]
+fn a_holder_keeps_thousands_of_checkpoints_if_there_is_room_for_them() {
+    let seals = history(10_300);
+    let (floor, mut checkpoints) = (&seals[10_300], holding(seals.iter().step_by(10).skip(1), 2000));
+    checkpoints.records.values_mut().for_each(|record| *record = Record::Superseded);
+    checkpoints.delete_superseded(&mut anchored(&[floor], 3), floor, None, true);
+    assert_eq!(checkpoints.stored.len(), 1030, "known issue WRONG 107: it keeps 1,024 older ones at most");
+}
+
+#[test]
+fn a_peer_that_is_no_holder_journals_every_quick_epoch_beside_a_large_frozen_base() {
+    let (seals, mut cx, mut checkpoints) = (history(100), anchored(&[], 3), Checkpoints::default());
+    let model = CHARTER.model.clone().with_fixed(vec![Fixed::new("base", &[20_000_000], Dtype::F32)]);
+    cx.charter = Arc::new(Charter { model, ..Charter::clone(&CHARTER) });
+    for seal in &seals[1..] {
+        let (mut replica, mut exchange) = (Replica::new(seals[0].clone(), Mark::new(Epoch(0))), Exchange::default());
+        replica.resume(&mut cx, seal.clone(), chunks(seal.epoch.0 as f32).into());
+        exchange.lend(&cx, seal.update_root().unwrap(), seal.update_manifest().unwrap(), &chunks(1.0));
+        checkpoints.keep_for_itself(&mut cx, &replica, replica.held().unwrap(), &exchange);
+        while let Some(action) = cx.actions.pop_front() {
+            if let Action::Run(job, Work::Store { .. } | Work::StoreUpdate { .. }) = action {
+                checkpoints.on_finished(&mut cx, &mut replica, &mut exchange, job, Some(&[]));
+            }
+        }
+        assert_eq!(checkpoints.synced(seal), Some(seal.rank()));
+    }
 }

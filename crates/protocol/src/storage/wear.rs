@@ -22,6 +22,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 const MAX_STATES_AHEAD: u32 = 3;
 /// Beside its checkpoints the disk must have room for so many states: two bases, the next, and two to spare.
 const ROOM_STATES: u64 = 5;
+/// No journal is longer, however small its updates are, since each must be replayed after a start.
+const MAX_UPDATES: u64 = 512;
 
 #[derive(Default)]
 pub(super) struct Wear {
@@ -53,7 +55,7 @@ impl Checkpoints {
         reach(cx) > 0
             && self.checks.has_listed
             && !self.wear.was_full
-            && self.capacity_bytes.is_none_or(|bytes| bytes >= needed() * cx.charter.state_bytes())
+            && self.capacity_bytes().is_none_or(|bytes| bytes >= needed() * self.file_bytes(cx))
     }
 
     /// Syncs the new state of a peer that is no holder, if the limit allows.
@@ -64,7 +66,10 @@ impl Checkpoints {
         let may_rebase = !self.wear.is_ahead_by(cx, 1) && replica.is_ready() && !self.is_writing();
         let base = self.journal.base();
         if self.journal.leads_up_to(&held.seal) && !self.wear.is_ahead_by(cx, MAX_STATES_AHEAD) {
-            self.journal(cx, held, may_rebase && held.seal.is_checkpoint(), exchange);
+            // A journal that is long for a holder still costs less to write than a state, until it is as large as one.
+            let as_large = (cx.charter.state_bytes() / cx.charter.bytes(Stage::Update).max(1)).min(MAX_UPDATES);
+            let longest = cx.charter.longest_journal().max(if may_rebase { 0 } else { as_large });
+            self.journal(cx, held, may_rebase && held.seal.is_checkpoint(), longest, exchange);
         } else if may_rebase {
             self.rebase(cx, held);
         }

@@ -74,9 +74,8 @@ pub enum Event {
         /// The highest epoch among those that still cannot be read.
         unreadable: Option<Epoch>,
     },
-    /// How many bytes the disk has for states: those that are free, and those that its states take. `None` if it does not
-    /// say. A driver raises this at each [`List`](crate::Work::List).
-    Capacity(Option<u64>),
+    /// How much room the disk has, if it says. A driver raises this just before each [`List`](crate::Work::List) ends.
+    Space(Option<Space>),
     /// The payload of a [`Send`](crate::Action::Send) could not be read from the disk, so the driver has hung up instead.
     Unsent {
         /// What it would have said.
@@ -89,4 +88,17 @@ pub enum Event {
     /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
     /// answers with [`Stop`](crate::Action::Stop).
     Leave,
+}
+
+/// See [`Event::Space`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// How much more the peer's states and updates may take.
+    pub free_bytes: u64,
+    /// How much the file of one state takes.
+    pub state_bytes: u64,
+    /// How much the peer's updates and logs take. What those have grown by is no shortage that will pass.
+    pub log_bytes: u64,
+    /// Whether nothing is free because of a quota, which could not be seen coming.
+    pub is_over_quota: bool,
 }

@@ -153,6 +153,12 @@ fn a_full_holder_that_gives_up_the_only_journal_of_backed_epochs_costs_at_most_a
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue LOST 27")]
+fn a_full_holder_keeps_the_only_journal_of_backed_epochs() {
+    assert!(lost_with_room_for(3).1 <= 1, "known issue LOST 27: it keeps only the longest branch");
+}
+
 /// The voters who are `small` have room for two states. They train slowly behind a cut, and so will leave their branch.
 fn cut_off_with_small_disks(voters: usize, small: &'static [usize], down: Option<usize>) -> Swarm {
     let mut swarm = Swarm::of(0, Charter { checkpoint_every: 1000, ..charter() }, voters, |_| Box::new(Steady));

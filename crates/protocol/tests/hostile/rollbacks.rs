@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Anchor, Delivery, Draft, FakeSigner, Message, Peer, Rank, Signer, Visitor, Wish};
+use swarmstep_protocol::{
+    Anchor, Delivery, Draft, FakeSigner, Message, Peer, Rank, Seal, SealName, Signer, Visitor, Wish,
+};
 
 use crate::RECOVERY;
 use crate::histories::Paced;
@@ -282,7 +284,22 @@ fn no_recent_checkpoint_is_deleted_while_there_is_room_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 107")]
 fn nor_is_an_old_one() {
-    assert!(keeps_all(320), "known issue WRONG 107: only the newest 64 stay beside the past floors");
+    assert!(keeps_all(320));
+}
+
+#[test]
+fn a_visitor_gets_a_checkpoint_that_is_older_than_a_catalogue_lists() {
+    let swarm = &mut settled(u64::MAX);
+    (0..16).for_each(|_| assert!(saves(swarm, &[0], 20)));
+    let past = swarm.peer(0).anchors().newest().past.clone();
+    let is_unnamed =
+        |seal: &&Seal| seal.closed > 20 && seal.is_checkpoint() && past.iter().all(|it| it.epoch != seal.epoch);
+    let unnamed = swarm.seals.values().find(is_unnamed).unwrap().hash();
+    let oldest = past.iter().rfind(|it| swarm.disk(0).states.contains_key(&it.seal)).unwrap();
+    for (wish, seal) in [(Wish::Epoch(oldest.epoch), oldest.seal), (Wish::Seal(SealName::of(unnamed)), unnamed)] {
+        let mut visitor = arrive(swarm, SEAT);
+        visitor.verify(wish);
+        assert_eq!(until(swarm, SEAT, &mut visitor, Visitor::outcome).unwrap().seal.hash(), seal);
+    }
 }

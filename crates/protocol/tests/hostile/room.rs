@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Message, Peer, Work};
+use swarmstep_protocol::{Charter, Message, Peer, Seal, Work};
+use swarmstep_tensor::Hash;
 
 use crate::RECOVERY;
 use crate::swarm::{Letter, Mishap, Steady, Swarm, charter};
 
 const MINUTE: Duration = Duration::from_secs(60);
+/// A holder takes a shortage for a lasting one after this long.
+const LASTING: Duration = Duration::from_secs(600);
 
 /// Everybody votes, and a checkpoint has been saved.
 fn settled(seed: u64, peers: usize) -> Swarm {
@@ -101,7 +104,36 @@ fn a_holder_keeps_only_as_many_older_checkpoints_as_leave_its_disk_room_to_go_on
 
     // Another program takes the room that was left.
     swarm.disk(1).room = Some(kept[1]);
+    pass(&mut swarm, LASTING);
     assert!(goes_on(&mut swarm));
+}
+
+#[test]
+fn a_shortage_of_minutes_costs_no_checkpoint_even_if_the_holder_restarts_meanwhile() {
+    let mut swarm = Swarm::of(0, charter(), 4, |_| Box::new(Steady)).with_history(u64::MAX);
+    (swarm.disk(1).room, swarm.disk(1).history_bytes) = (Some(100), u64::MAX);
+    assert!(swarm.run(RECOVERY, |swarm| saved(swarm.peer(1)) > 40, |_, _| {}));
+    let saved = saved(swarm.peer(1));
+    let is_saved = |seal: &&Seal| seal.is_checkpoint() && (10..=saved).contains(&seal.closed);
+    let checkpoints = Vec::from_iter(swarm.seals.values().filter(is_saved).map(|seal| seal.hash()));
+    swarm.disk(1).room = Some(swarm.disk(1).states.len());
+    pass(&mut swarm, 2 * MINUTE);
+    swarm.reboot(1);
+    pass(&mut swarm, 2 * MINUTE);
+    swarm.disk(1).room = Some(100);
+    assert!(goes_on(&mut swarm));
+    assert!(checkpoints.len() > 10 && checkpoints.iter().all(|seal| swarm.disk(1).states.contains_key(seal)));
+}
+
+#[test]
+fn states_that_are_not_the_holders_own_do_not_count_as_its_room() {
+    let mut swarm = Swarm::of(0, charter(), 3, |_| Box::new(Steady)).with_history(u64::MAX);
+    assert!(swarm.run(RECOVERY, |swarm| saved(swarm.peer(1)) > 0, |_, _| {}));
+    let disk = swarm.disk(1);
+    let copy = disk.states.values().next().unwrap().clone();
+    disk.states.extend([b"1", b"2", b"3"].map(|name| (Hash::of(name), copy.clone())));
+    disk.room = Some(10);
+    assert!(swarm.run(RECOVERY, |swarm| saved(swarm.peer(1)) > 80, |_, _| {}));
 }
 
 #[test]
@@ -139,29 +171,29 @@ fn a_swarm_whose_disks_have_all_filled_up_with_no_anchors_saves_a_checkpoint_and
         let mut swarm = settled(0, 5);
         (0..5).for_each(|index| swarm.disk(index).room = Some(rooms[index]));
         pass_unanchored(&mut swarm);
-        assert!((0..5).all(|index| swarm.disk(index).states.len() == rooms[index]));
+        // The last to have a seat is alone, and does not fill its disk with what cannot be saved.
+        let free: usize = (0..5).map(|index| rooms[index] - swarm.disk(index).states.len()).sum();
+        assert!(free <= 1, "{rooms:?}: room for {free} more");
         assert!(goes_on(&mut swarm), "{rooms:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 30")]
 fn saving_goes_on_though_one_of_three_voters_has_filled_up_with_a_checkpoint_that_the_others_lack() {
     let mut swarm = settled(0, 3);
     swarm.disk(1).room = Some(2);
     pass_unanchored(&mut swarm);
-    assert!(goes_on(&mut swarm), "known issue HANG 30: nothing is saved, so nothing is deleted");
+    assert!(goes_on(&mut swarm), "nothing is saved, so nothing is deleted");
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 30")]
 fn saving_goes_on_though_three_of_five_voters_have_filled_up_on_the_branch_that_loses() {
     let mut swarm = settled(0, 5);
     (0..5).for_each(|index| swarm.disk(index).room = Some(7));
     swarm.tamper = Box::new(|letter| Some(letter).filter(|it| (it.from < 2) == (it.to < 2)));
     pass(&mut swarm, MINUTE);
     swarm.tamper = Box::new(Some);
-    assert!(goes_on(&mut swarm), "known issue HANG 30: only two voters have room for the winning branch");
+    assert!(goes_on(&mut swarm), "only two voters have room for the winning branch");
 }
 
 /// Whether so many of four voters give up an older checkpoint, once another program has left them no room even for a vote.
@@ -177,7 +209,7 @@ fn make_room_for_votes(full: usize) -> bool {
     let kept = Vec::from_iter((0..full).map(|index| swarm.disk(index).states.len()));
     assert!(kept.iter().all(|&kept| kept >= 3), "{kept:?}");
     (0..full).for_each(|index| swarm.disk(index).room = Some(kept[index]));
-    pass(&mut swarm, 2 * MINUTE);
+    pass(&mut swarm, LASTING + 2 * MINUTE);
     (0..full).all(|index| swarm.disk(index).states.len() < kept[index])
 }
 
@@ -187,7 +219,24 @@ fn a_voter_that_has_no_room_for_its_vote_gives_up_older_checkpoints() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 30")]
 fn so_do_two_of_four() {
-    assert!(make_room_for_votes(2), "known issue HANG 30: no votes, so no fresh anchor, so nothing is deleted");
+    assert!(make_room_for_votes(2), "no votes, so no fresh anchor, so nothing is deleted");
+}
+
+#[test]
+fn a_holder_that_was_away_for_more_branches_than_an_anchor_names_deletes_its_old_checkpoints() {
+    // Four voters stay as they are, so no handover comes of the absence itself.
+    let mut swarm = settled(0, 4);
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| it.from != 3 && it.to != 3));
+    swarm.freeze(3, 1000 * MINUTE);
+    let old = swarm.peer(3).anchors().saved().unwrap().rank;
+    while swarm.peer(0).anchors().newest().has_passed(old).is_some() {
+        let goal = swarm.peer(0).snapshot().tip.closed + 2;
+        (0..3).for_each(|index| swarm.reboot(index));
+        assert!(goal < 2000 && swarm.run(RECOVERY, |swarm| saved(swarm.peer(0)) > goal, |_, _| {}));
+    }
+    swarm.tamper = Box::new(Some);
+    swarm.freeze(3, Duration::ZERO);
+    swarm.reboot(3);
+    assert!(goes_on(&mut swarm) && !swarm.disk(3).states.contains_key(&old.seal));
 }

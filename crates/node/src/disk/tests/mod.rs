@@ -287,7 +287,6 @@ fn a_stored_state_is_listed_loaded_and_deleted() {
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "known issue HANG 38")]
 fn a_deleted_state_gives_its_room_back_though_a_chunk_of_it_stays_in_memory() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     let (seal, folder) = (Seal::genesis(&charter), open(home.path()).unwrap());
@@ -298,7 +297,7 @@ fn a_deleted_state_gives_its_room_back_though_a_chunk_of_it_stays_in_memory() {
     folder.states.delete(seal.hash()).unwrap();
     let states = home.path().canonicalize().unwrap().join(states::STATES_FOLDER);
     let mut open_files = fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
-    assert!(!open_files.any(|file| file.starts_with(&states)), "known issue HANG 38: the file is still open");
+    assert!(!open_files.any(|file| file.starts_with(&states)), "the file is still open");
 }
 
 #[test]

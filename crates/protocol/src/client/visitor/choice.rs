@@ -6,13 +6,14 @@ use std::time::Duration;
 use super::Visitor;
 use crate::client::download::Download;
 use crate::client::request::{Unanchored, VisitError, Wish};
+use crate::peer::lender::MAX_STORED;
 use crate::types::anchor::{PastFloor, Tier};
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::chain::Chain;
 use crate::types::ids::{Epoch, PeerId, SealName};
 use crate::types::seal::Seal;
 use crate::types::time::ms;
-use crate::wire::message::{Borrow, Holdings};
+use crate::wire::message::{Borrow, Holdings, Sought, Visit};
 
 /// Those who say that they have the newest state get this long to lend it, before the next best are asked too.
 const HEAD_START: Duration = ms(1500);
@@ -64,6 +65,19 @@ impl Visitor {
         let all = stored.chain(self.disk.states.iter().map(|seal| seal.rank()));
         let epoch = if let Some(Wish::Epoch(epoch)) = self.wish { Some(epoch) } else { None };
         Unanchored::near(epoch, all.filter(|rank| !self.is_allowed(rank)))
+    }
+
+    /// Tells a peer whose catalogue is full what is wished for, so that its next ones list that.
+    pub(super) fn seek(&mut self, peer: PeerId) {
+        let sought = match self.wish {
+            Some(Wish::Epoch(epoch)) => Sought::Near(epoch),
+            Some(Wish::Seal(name)) => Sought::Seal(name),
+            _ => return,
+        };
+        let has_more = |it: &Holdings| it.stored.len() == MAX_STORED && it.version >= Sought::VERSION;
+        if self.survey.holdings().any(|(other, holdings)| other == peer && has_more(holdings)) {
+            self.survey.say(peer, Visit::Seek(sought));
+        }
     }
 
     /// The checkpoint that is wished for, if the wish is for one.

@@ -241,6 +241,7 @@ impl Visitor {
             (Message::Visit(visit), None) => match *visit {
                 Visit::Catalogue(catalogue) => {
                     self.survey.on_catalogue(from, *catalogue)?;
+                    self.seek(from);
                     self.borrow(from);
                     self.amend(from);
                     self.ask_to_reserve(from);
@@ -263,6 +264,7 @@ impl Visitor {
                 | Visit::Prepare(_)
                 | Visit::Prepared(_)
                 | Visit::Enact(..)
+                | Visit::Seek(_)
                 | Visit::AskAmendments => {}
             },
             _ => {}

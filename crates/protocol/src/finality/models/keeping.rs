@@ -109,6 +109,10 @@ enum Rules {
     OrdersChangeNoRecord,
     /// The real rules, held to the promise also while an order that takes up a lost branch has yet to reach the holder.
     BeforeAnOrderArrives,
+    /// The same, for a holder with room for every checkpoint. Its planted fault is to keep no spare ones.
+    Roomy {
+        keeps_spares: bool,
+    },
     /// The real rules, for a holder that signs receipts. It must keep what it has signed for, saved or not, and nothing else.
     Signer,
     SealsNameNoEra,
@@ -141,7 +145,10 @@ impl Holder {
         cx.anchors = log_of(&state.heard);
         let checkpoint = self.rules != Rules::FullGuest { has_checkpoints: false };
         let stored = |&name: &Name| StoredState { seal: SEALS[name].unchecked(), checkpoint };
-        let mut checkpoints = Checkpoints::new(&mut cx, state.disk.keys().map(stored).collect(), Vec::new(), 0);
+        let is_roomy = matches!(self.rules, Rules::Roomy { .. });
+        let history_bytes = if is_roomy { u64::MAX } else { 0 };
+        let mut checkpoints =
+            Checkpoints::new(&mut cx, state.disk.keys().map(stored).collect(), Vec::new(), history_bytes);
         let records = state.disk.iter().map(|(&name, &record)| (SEALS[name].hash(), record)).collect();
         let genesis = Seal::genesis(&CHARTER);
         let pinned = locked.map(|name| SEALS[name].checkpoint());
@@ -159,13 +166,16 @@ impl Holder {
         checkpoints.advance(&mut cx, &replica, tip.plan(), pinned, &mut Exchange::default());
         for (name, old) in std::mem::take(&mut state.disk) {
             let hash = SEALS[name].hash();
-            if cx.actions.iter().any(|it| matches!(it, Action::Delete(deleted) if *deleted == hash)) {
+            let is_spare = checkpoints.records().get(&hash) == Some(&Record::Spare);
+            let is_dropped = is_spare && self.rules == Rules::Roomy { keeps_spares: false };
+            if is_dropped || cx.actions.iter().any(|it| matches!(it, Action::Delete(deleted) if *deleted == hash)) {
                 let is_superseded = (0..SEALS.len()).any(|other| state.saved[other].is_some() && is_after(other, name));
                 let is_undone = state.is_rolled_back && is_after(name, 0) && SEALS[name].eras.rollback == 0;
                 // Only a holder that has signed for it is sure to know that it may be saved.
                 let is_undone = is_undone && (SEALS[name].epoch <= SEALS[1].epoch || !state.signed[name]);
                 // No holder can know that an order which has yet to reach it takes up a branch that had lost.
-                let can_know = |era| era <= cx.anchors.id().era || self.rules == Rules::BeforeAnOrderArrives;
+                let can_know =
+                    |era| era <= cx.anchors.id().era || self.rules == Rules::BeforeAnOrderArrives || is_roomy;
                 let is_saved = state.saved[name].is_some_and(can_know);
                 let must_keep = if self.rules.signs() { state.signed[name] } else { is_saved };
                 state.has_lost |= must_keep && !is_superseded && !is_undone || state.reserved == Some(name);
@@ -333,4 +343,14 @@ fn a_reservation_keeps_its_checkpoint_only_if_it_outlasts_a_restart() {
     let holder = |lasts| Holder { rules: Rules::Reserver { lasts }, anchors: 2, may_fork: false, has_quorum: false };
     explore(holder(true));
     refute(holder(false), KEPT);
+}
+
+#[test]
+fn a_holder_with_room_keeps_what_is_saved_without_its_knowing_only_if_it_keeps_spare_checkpoints() {
+    for (anchors, may_fork) in [(3, false), (2, true)] {
+        let holder =
+            |keeps_spares| Holder { rules: Rules::Roomy { keeps_spares }, anchors, may_fork, has_quorum: false };
+        explore(holder(true));
+        refute(holder(false), KEPT);
+    }
 }

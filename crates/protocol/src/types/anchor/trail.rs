@@ -40,6 +40,11 @@ impl Trail {
         Self(older.skip(excess).copied().chain([newest]).collect())
     }
 
+    /// Whether two thirds of its room have been taken since `epoch`.
+    pub(crate) fn is_long_since(&self, epoch: Epoch) -> bool {
+        self.0.iter().filter(|it| it.last > epoch).count() >= MAX_STRETCHES * 2 / 3
+    }
+
     /// The part that leads to `seal`, and the last epoch of that. `None` if no floor is known to have been on its branch.
     pub(crate) fn leading_to(&self, seal: Rank) -> Option<(Self, Epoch)> {
         let end = Stretch::up_to(seal);

@@ -11,7 +11,7 @@ use crate::types::bounded;
 use crate::types::branch::{Checkpoint, Rank};
 use crate::types::chain::MAX_SENT;
 use crate::types::charter::{Amendments, Halt};
-use crate::types::ids::{Epoch, PeerKey, RoundId};
+use crate::types::ids::{Epoch, PeerKey, RoundId, SealName};
 use crate::types::seal::UncheckedSeal;
 use crate::types::time::{Millis, ms};
 
@@ -56,6 +56,8 @@ pub enum Visit {
     Prepared(Reserved),
     /// As `Reserve`, and the peer takes the order once so many have reserved its floor, even if the sender has gone by then.
     Enact(Box<Reserve>, usize),
+    /// A visitor asks a peer that has more states than a catalogue lists to put these into the next ones.
+    Seek(Sought),
 }
 
 /// See [`Visit::Reserve`].
@@ -88,6 +90,20 @@ pub struct Reserved {
     pub keepers: Vec<PeerKey>,
     /// Whether another copy is on its way.
     pub is_copying: bool,
+}
+
+/// See [`Visit::Seek`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sought {
+    /// The states nearest to this epoch.
+    Near(Epoch),
+    /// The state of this seal.
+    Seal(SealName),
+}
+
+impl Sought {
+    /// The first [`VERSION`](crate::VERSION) that knows this request.
+    pub(crate) const VERSION: u32 = 3002;
 }
 
 /// See [`Visit::Borrow`].

@@ -156,6 +156,20 @@ impl AnchorLog {
         self.saved
     }
 
+    /// Whether the floor is proved to descend from `seal`. Where the newest anchor has forgotten, the first handover since tells.
+    pub(crate) fn has_passed(&self, seal: Rank) -> bool {
+        let by_handover = || {
+            let at = self.handovers.partition_point(|it| it.body.floor.rank.epoch < seal.epoch);
+            self.handovers.get(at)?.body.has_passed(seal)
+        };
+        self.newest().has_passed(seal).or_else(by_handover) == Some(true)
+    }
+
+    /// Whether the anchors will soon forget a branch that no handover names.
+    pub(crate) fn is_about_to_forget(&self) -> bool {
+        self.handovers.last().is_some_and(|last| self.newest().trail.is_long_since(last.body.floor.rank.epoch))
+    }
+
     /// How a branch that ends in `seal` agrees with the newest anchor.
     pub fn tier(&self, seal: &Seal) -> Tier {
         self.newest().tier(seal)
