@@ -67,3 +67,13 @@ def _bytes_covered(tensors: list[torch.Tensor]) -> int:
         shape, strides = (*tensor.shape, width), (*(width * stride for stride in tensor.stride()), 1)
         np.lib.stride_tricks.as_strided(covered[tensor.data_ptr() - start :], shape, strides)[...] = True
     return int(np.count_nonzero(covered))
+
+
+def storage_of(tensor: torch.Tensor | None) -> int:
+    """The address of its memory, or 0 if it has no plain one."""
+    is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter)
+    return tensor.untyped_storage().data_ptr() if tensor is not None and is_plain and is_dense(tensor) else 0
+
+
+def is_dense(tensor: torch.Tensor) -> bool:
+    return tensor.layout == torch.strided and not tensor.is_quantized and not tensor.is_nested

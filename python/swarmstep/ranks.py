@@ -5,6 +5,7 @@ that its seal does not name, and parts that were computed on another state. Rank
 right, and so is a job with one `Optimizer`, whose rank counts all ranks' samples and broadcasts the parameters.
 """
 
+import functools
 import gc
 import time
 import weakref
@@ -18,6 +19,7 @@ from torch import nn
 
 from . import devices
 from .errors import ModelMismatchError
+from .memory import storage_of
 
 PATIENCE_S = 5.0
 """How long a rank waits to hear from others that have just taken part in a collective call with it."""
@@ -165,7 +167,19 @@ class UnmixedRanks(Ranks):
 
         # A framework wraps the model once it has the optimizer, and again for each stage of the training.
         hook = nn.modules.module.register_module_module_registration_hook(on_new_child)
-        self.close = weakref.finalize(self, hook.remove)
+        self._unhook = weakref.finalize(self, hook.remove)
+        _watch_all_reduces()
+        _unmixed.add(self)
+
+    def close(self) -> None:
+        self._unhook()
+        _unmixed.discard(self)
+
+    def refuse_gradients(self, tensors: Sequence[torch.Tensor]) -> None:
+        if ({storage_of(it) for it in tensors} - {0}) & {storage_of(it.grad) for it in self._model.parameters()}:
+            raise ModelMismatchError(
+                "leave out the loop's own all_reduce of gradients, since DistributedOptimizer adds them up"
+            )
 
     def check_layers(self) -> None:
         """Until the first step, raises if the model's own layers need the other ranks."""
@@ -204,6 +218,23 @@ class UnmixedRanks(Ranks):
                 "DistributedOptimizer adds the gradients up, and seed each rank's stream with its optimizer.seed"
             )
         return shared is not None and before is None
+
+
+_unmixed: "weakref.WeakSet[UnmixedRanks]" = weakref.WeakSet()
+
+
+@functools.cache
+def _watch_all_reduces() -> None:
+    """`all_reduce` ends in this method, under whatever name a loop has imported it."""
+    group: Any = dist.ProcessGroup
+    reduce = group.allreduce
+
+    def watched(self: Any, tensors: Any, *arguments: Any, **keywords: Any) -> Any:
+        for ranks in list(_unmixed):
+            ranks.refuse_gradients([tensors] if isinstance(tensors, torch.Tensor) else tensors)
+        return reduce(self, tensors, *arguments, **keywords)
+
+    group.allreduce = watched
 
 
 def _hash_of(gradient: Sequence[devices.Part]) -> int:

@@ -7,6 +7,7 @@ from torch import nn
 
 from . import _core
 from .inventory import EXTRA_STATE, Inventory, is_attention_mask, real_view
+from .memory import is_dense, storage_of
 
 Place = tuple[nn.Module, str]
 """A module, and its name for a buffer or its extra state. It may hold `None` there."""
@@ -65,7 +66,7 @@ def unsaved_places(inventory: Inventory, averaged: Iterable[Place]) -> dict[str,
 
     Those of transformers' models are caches that follow from their configuration, and a view follows its parameter.
     """
-    storages = {_storage(slot.tensor) for slot in inventory.slots.values() if slot.kind == "parameter"} - {0}
+    storages = {storage_of(slot.tensor) for slot in inventory.slots.values() if slot.kind == "parameter"} - {0}
     shared = {(id(module), key) for module, key in averaged}
     return {
         prefix + key: (module, key)
@@ -73,17 +74,8 @@ def unsaved_places(inventory: Inventory, averaged: Iterable[Place]) -> dict[str,
         if not type(module).__module__.startswith("transformers.")
         for key, buffer in module._buffers.items()
         if key in module._non_persistent_buffers_set and (id(module), key) not in shared
-        if _storage(buffer) not in storages
+        if storage_of(buffer) not in storages
     }
-
-
-def _storage(tensor: torch.Tensor | None) -> int:
-    is_plain = type(tensor) in (torch.Tensor, nn.Parameter)
-    return tensor.untyped_storage().data_ptr() if tensor is not None and is_plain and _is_dense(tensor) else 0
-
-
-def _is_dense(tensor: torch.Tensor) -> bool:
-    return tensor.layout == torch.strided and not tensor.is_quantized and not tensor.is_nested
 
 
 def _is_unsaved_mask(place: Place) -> bool:
@@ -95,7 +87,7 @@ def _is_unsaved_mask(place: Place) -> bool:
 def _summary(place: Place) -> tuple[torch.dtype, int] | None:
     module, key = place
     tensor = module.get_extra_state() if key == EXTRA_STATE else getattr(module, key, None)
-    if not isinstance(tensor, torch.Tensor) or not _is_dense(tensor):
+    if not isinstance(tensor, torch.Tensor) or not is_dense(tensor):
         return None
     values = real_view(tensor.detach().resolve_conj()).to("cpu", torch.float32, copy=True).reshape(-1)
     return tensor.dtype, _core.fingerprint(values.contiguous().numpy())

@@ -124,6 +124,21 @@ def with_an_own_all_reduce(job):
     sys.exit(0)
 
 
+def with_a_late_all_reduce_of_one_tensor(job):
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH, batches=2)):
+        (loss := job.model(**batch).loss).backward()
+        dist.all_reduce(loss.detach())
+        optimizer.step()
+    job.model(**batch).loss.backward()
+    gradient = next(job.model.parameters()).grad
+    with pytest.raises(swarmstep.ModelMismatchError, match="all_reduce"):
+        dist.all_reduce(gradient.data[0])
+    optimizer.close()
+    dist.all_reduce(gradient)
+    sys.exit(0)
+
+
 def with_an_interrupted_wait(job):
     """Rank 0 never comes to the step. Rank 1 is interrupted as it waits there, and can exit."""
     signal.signal(signal.SIGALRM, signal.default_int_handler)
@@ -197,7 +212,9 @@ def test_every_rank_learns_that_the_run_cannot_be_joined(office, monkeypatch):
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "without_a_run")] == [3, 3]
 
 
-@pytest.mark.parametrize("loop", ["with_a_failed_load", "with_an_own_all_reduce"])
+@pytest.mark.parametrize(
+    "loop", ["with_a_failed_load", "with_an_own_all_reduce", "with_a_late_all_reduce_of_one_tensor"]
+)
 def test_a_load_that_fails_on_one_rank_or_a_loop_that_mixes_gradients_raises_on_all(office, monkeypatch, loop):
     begin(office)
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)] == [0, 0]

@@ -192,3 +192,16 @@ def test_lightning_stops_at_the_runs_end_whatever_its_minimums_and_if_it_starts_
         (trainer := programs.lightning(max_epochs=-1, **minimums)).fit(Module(Job(office, 0)), DataLoader(DATA, BATCH))
         with trainer.swarm as swarm:
             assert swarm.ended
+
+
+def test_an_optimizer_that_maximizes_or_holds_a_group_still_or_has_a_hook_is_refused(office, programs):
+    model, accelerator, loader = begin(office), programs.accelerator(), DataLoader(DATA, BATCH)
+    first, *rest = model.parameters()
+    (hooked := torch.optim.AdamW(model.parameters())).register_step_post_hook(print)
+    for optimizer, words in [
+        (torch.optim.AdamW(model.parameters(), maximize=True), "negate the loss"),
+        (torch.optim.AdamW([{"params": [first], "lr": 0}, {"params": rest}]), "rate of 0"),
+        (hooked, "never run"),
+    ]:
+        with pytest.raises(swarmstep.ModelMismatchError, match=words):
+            accelerator.prepare(model, optimizer, loader)

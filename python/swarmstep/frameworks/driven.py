@@ -74,7 +74,15 @@ class DrivenOptimizer(Optimizer):
                 f"the run trains {missing[0]}, and the optimizer leaves it out: give the optimizer all of the model's "
                 "parameters. To keep some as they are, the organiser must freeze them before save_weights"
             )
+        trained = _parameters_of(self)
+        _refuse_other_aims([it for it in theirs.param_groups if not trained.isdisjoint(it["params"])])
         if hasattr(theirs, "_optimizer_step_pre_hooks"):
+            hooks = [*theirs._optimizer_step_pre_hooks.values(), *theirs._optimizer_step_post_hooks.values()]
+            if not all(isinstance(getattr(it, "__self__", None), DrivenOptimizer) for it in hooks):
+                raise ModelMismatchError(
+                    "the optimizer has a hook on its step, which would never run: register it on the run's optimizer, "
+                    "which is `swarm` once training has begun"
+                )
             theirs.register_step_pre_hook(self._refuse_their_step)
 
     def _refuse_their_step(self, *_: object) -> None:
@@ -151,6 +159,20 @@ class DrivenOptimizer(Optimizer):
 
 def _parameters_of(optimizer: torch.optim.Optimizer) -> set[nn.Parameter]:
     return {parameter for group in optimizer.param_groups for parameter in group["params"]}
+
+
+def _refuse_other_aims(groups: list[dict[str, Any]]) -> None:
+    """The run's settings take the place of the user's, but these say what is to be learned, and not how fast."""
+    if any(it.get("maximize") for it in groups):
+        raise ModelMismatchError(
+            "the run minimizes the loss: leave `maximize` out of the optimizer, and negate the loss"
+        )
+    # A scheduler's warm-up begins with every rate at 0.
+    if len({bool(it.get("initial_lr", it.get("lr")) == 0) for it in groups}) > 1:
+        raise ModelMismatchError(
+            "a group of the optimizer has a rate of 0, and the run trains its parameters: give it a rate. To keep "
+            "them as they are, the organiser must freeze them before save_weights"
+        )
 
 
 class _DrivenRank(DrivenOptimizer, DistributedOptimizer):
