@@ -1,6 +1,6 @@
 # LATE 100: rows that were drawn or undone never come back in their pass
 
-**Open.** No fix has been tried.
+**Fixed.** They return to the pass.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ A pass had 73% to 84% of the rows, where 98% are promised. That was so with a lo
 
 `Pass` strikes rows as they are drawn or sealed, and nothing puts them back. It is made only from the first charter's target.
 
+## Fix
+
+A sampler gives back the batches that no step took when its next pass begins, and they are drawn first. `Pass` remembers what each step counted, and takes that back at a seal with fewer steps. Passes begin whenever the target allows them.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/late_100_a_pass_leaves_out_prefetched_rows.py) is expected to fail.
+`test_batches_that_were_drawn_ahead_and_never_used_are_drawn_again`, in `python/tests/test_drawn_rows.py`. `rows_whose_step_is_undone_return_to_the_pass` and `one_that_is_lowered_lets_passes_begin`, among the protocol's tests of rows.
 
-## What is left
+## Cost, and what is left
 
-Give back abandoned batches and the rows of discarded epochs, and make a pass whenever the target allows one.
+A peer remembers up to a million stretches of rows, in 24 MB. A batch that is abandoned four times is left for the next pass, since it may be what makes the loop fail. In a job of several ranks, only rank 0 gives batches back.

@@ -101,7 +101,7 @@ class _NoNode:
     def _ignore(self, *_: object) -> None:
         pass
 
-    count_dropped = use_rows = prepare = check = watch = _ignore
+    count_dropped = give_back = use_rows = prepare = check = watch = _ignore
 
     def wait_for_cut(self) -> NoReturn:
         raise StoppedError("only rank 0 has sums")

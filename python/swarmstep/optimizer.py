@@ -195,7 +195,16 @@ class Optimizer(Member, torch.optim.Optimizer):
         """
         self = self._unwrapped()
         check = self._use_rows(data)
-        sampler = Sampler(self._draw_unless_ended, self._clear_gradients, check, data, batch_size, batches, ahead)
+        sampler = Sampler(
+            self._draw_unless_ended,
+            self._node.give_back,
+            self._clear_gradients,
+            check,
+            data,
+            batch_size,
+            batches,
+            ahead,
+        )
         self._tokens.on_pass = weakref.WeakMethod(sampler.note_backward)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:

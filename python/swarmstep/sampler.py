@@ -31,6 +31,7 @@ class Sampler:
     def __init__(
         self,
         draw: Callable[[int], Batch | None],
+        give_back: Callable[[list[tuple[int, int]]], None],
         clear_gradients: Callable[[], None],
         row_check: RowCheck,
         data: Sized,
@@ -43,6 +44,7 @@ class Sampler:
             raise ValueError("a batch has at least one row")
         self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
         self._row_check, self._data, self._rows = row_check, data, len(data)
+        self._give_back = give_back
         self._watch: LoaderWatch | None = None
         row_check.prepare(data)
         # The iterators of earlier passes from which the loop may still have a batch, or get one.
@@ -85,6 +87,8 @@ class Sampler:
         may_hold_one = self._count != self._count_at_step or self._count == self._batches
         if self._drawn and may_hold_one and (iterator := self._iterator()) is not None:
             self._rivals.add(iterator)
+        if self._drawn:
+            self._give_back([(ids.start, ids.stop) for batch in self._drawn for ids in batch.ids])
         self._restart()
 
     def __iter__(self) -> Iterator[list[int]]:

@@ -25,7 +25,6 @@ EVIDENCE = {
     "hang-108": "steps before the amendment",
     "hang-133": "handovers.log grew",
     "hang-134": "it has no vote",
-    "late-100": "rows repeat once",
     "late-101": "parameters_changed",
     "late-102": "had an epoch over",
     "late-304": "BUG",

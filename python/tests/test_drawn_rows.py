@@ -261,3 +261,11 @@ def test_rows_that_cannot_be_compared_bring_a_warning(office):
     other = office.join("ann", first.address)
     with pytest.warns(UserWarning, match="organiser could not be compared") as warned:
         wait_until(lambda: other.draw(4, data=theirs) and len(warned))
+
+
+def test_batches_that_were_drawn_ahead_and_never_used_are_drawn_again(office):
+    office.init(model := nn.Linear(1, 1), rows=len(data := torch.arange(2000.0)[:, None]))
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        sampler = office.first(model).sampler(data, 4, ahead=2)
+        assert list(islice(sampler, 3)) == list(islice(sampler, 3))

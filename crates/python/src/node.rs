@@ -335,6 +335,11 @@ impl PyNode {
         Ok(ids.into_iter().map(|ids| (ids.start, ids.end)).collect())
     }
 
+    /// Returns ids that were drawn, and will not be computed, to the pass.
+    fn give_back(&self, ids: Vec<(u64, u64)>) -> PyResult<()> {
+        self.with_rows(|rows| rows.give_back(ids.into_iter().map(|(start, end)| start..end).collect()))
+    }
+
     fn rows_of(&self, ids: Vec<u64>) -> PyResult<Vec<u64>> {
         self.with_rows(|rows| ids.iter().map(|&id| rows.row(id)).collect::<Option<_>>())?
             .ok_or_else(|| PyValueError::new_err("a sample was not drawn from the data set, so it has no row"))

@@ -127,7 +127,8 @@ impl Rows {
     /// The peer has been handed a batch with this tag.
     pub fn begin(&mut self, tag: Epoch, seating: &Seating) {
         self.target = seating.target;
-        self.pass = self.pass.take().and_then(|pass| pass.with_target(seating.target));
+        self.pass =
+            self.pass.take().map_or_else(|| Pass::new(self.count, self.target), |pass| pass.with_target(self.target));
         if let Some(pass) = &mut self.pass {
             pass.own = Some(seating.roster.0[seating.seat].info.contact.id.key);
             pass.on_sealed(&seating.parent);
@@ -200,6 +201,13 @@ impl Rows {
         self.cursor = end % self.count;
         let pieces = [start..end.min(self.count), 0..end.saturating_sub(self.count)];
         Ok(pieces.into_iter().filter(|ids| !ids.is_empty()).collect())
+    }
+
+    /// A batch that was drawn will not be computed.
+    pub fn give_back(&mut self, ids: Vec<Range<u64>>) {
+        if let Some(pass) = &mut self.pass {
+            ids.into_iter().for_each(|ids| pass.miss(ids));
+        }
     }
 
     /// Neighbouring rows share a shard, so a whole lane may be in shards that cannot be had. A peer that has been

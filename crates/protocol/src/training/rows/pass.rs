@@ -19,6 +19,8 @@ const SPARE_ONE_IN: u64 = 200;
 const FEWEST_TARGETS: u64 = 100;
 /// A batch that has been computed so often and never counted may be the cause of that.
 const MAX_TRIES: u8 = 4;
+/// So many of the stretches that seals have counted are remembered, at 24 bytes each.
+const MOST_COUNTED: usize = 1 << 20;
 
 type Batch = Vec<Range<u64>>;
 
@@ -33,6 +35,8 @@ pub(super) struct Pass {
     pub own: Option<PeerKey>,
     /// The newest seal that it has taken in.
     sealed: Option<Epoch>,
+    /// What the seals of this pass have counted, with the numbers of their steps, which a rollback may undo.
+    counted: VecDeque<(u64, Range<u64>)>,
     /// What it has computed, with the tags, until those are sealed.
     unsealed: Vec<(Epoch, Range<u64>)>,
     /// Those that were not counted. Left to others, such scraps would cost a jump each.
@@ -51,6 +55,7 @@ impl Pass {
             track: None,
             own: None,
             sealed: None,
+            counted: VecDeque::new(),
             unsealed: Vec::new(),
             missed: VecDeque::new(),
             tries: BTreeMap::new(),
@@ -102,6 +107,7 @@ impl Pass {
         let left = |pass: &Self| pass.unused.iter().map(|(start, end)| end - start).sum::<u64>();
         if left(self) <= self.spare() {
             (self.unused, self.missed, self.tries) = (BTreeMap::from([(0, self.count)]), [].into(), [].into());
+            self.counted.clear();
             drawn.iter().for_each(|ids| self.strike(ids, 0));
         }
         let mut along = rng.random_range(0..left(self));
@@ -137,7 +143,8 @@ impl Pass {
         }
     }
 
-    fn miss(&mut self, ids: Range<u64>) {
+    /// Has these drawn again next.
+    pub fn miss(&mut self, ids: Range<u64>) {
         let tries = self.tries.remove(&ids.start).unwrap_or(0) + 1;
         if tries < MAX_TRIES {
             self.tries.insert(ids.start, tries);
@@ -150,17 +157,24 @@ impl Pass {
             return;
         }
         self.sealed = Some(seal.epoch);
+        let steps_before = seal.closed - u64::from(seal.update.is_some());
+        while let Some((_, ids)) = self.counted.pop_back_if(|(step, _)| *step > steps_before) {
+            self.strike(&ids, 0);
+            self.unused.insert(ids.start, ids.end);
+        }
         let mut counted = BTreeMap::new();
         for contribution in seal.update.iter().flat_map(|update| update.contributions()) {
             for ids in contribution.spans.iter().map(|span| &span.samples) {
                 // A gap in a peer's track is of batches that it has left out, or will compute again.
                 self.strike(ids, contribution.samples().0);
                 counted.insert(ids.start, ids.end);
+                self.counted.push_back((seal.closed, ids.clone()));
                 if Some(contribution.contributor) != self.own {
                     self.track.take_if(|track| track.start < ids.end && ids.start <= track.end);
                 }
             }
         }
+        self.counted.drain(..self.counted.len().saturating_sub(MOST_COUNTED));
         let is_counted = |id: u64| counted.range(..=id).next_back().is_some_and(|(_, &end)| id < end);
         self.tries.retain(|&first, _| !is_counted(first));
         for (tag, ids) in Vec::from_iter(self.unsealed.extract_if(.., |(tag, _)| *tag <= seal.epoch)) {

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use swarmstep_tensor::Hash;
 
 use super::*;
-use crate::fixtures::{CHARTER, roster};
+use crate::fixtures::{CHARTER, TARGET, chunks, closing, roster, sealed, skipping};
 use crate::types::seal::Seal;
 
 fn seating(peers: u32, seat: usize) -> Seating {
@@ -55,6 +55,25 @@ fn a_target_that_is_raised_ends_each_pass_sooner_or_puts_an_end_to_passes() {
     assert_eq!(rows.pass.as_ref().map(|pass| pass.spare()), Some(200));
     rows.begin(Epoch(1), &Seating { target: Samples(2000), ..seating(2, 0) });
     assert!(rows.pass.is_none());
+}
+
+#[test]
+fn one_that_is_lowered_lets_passes_begin() {
+    let mut rows = Rows::new(&Charter { target: Samples(2000), ..(**CHARTER).clone() }, 10_000, 0).unwrap();
+    rows.begin(Epoch(1), &Seating { target: Samples(100), ..seating(2, 0) });
+    assert!(rows.pass.is_some());
+}
+
+#[test]
+fn rows_whose_step_is_undone_return_to_the_pass() {
+    let genesis = Seal::genesis(&CHARTER);
+    let drawn_again = |seals: &[Seal]| {
+        let mut rows = Rows::new(&CHARTER, 10_000, 0).unwrap();
+        seals.iter().for_each(|seal| rows.sealed(seal));
+        rows.draw(9900).unwrap().into_iter().flatten().filter(|id| *id < TARGET).count() as u64
+    };
+    let seals = [closing(&genesis, 0, &chunks(1.0)), skipping(&genesis, 1, Epoch(5))].map(sealed);
+    assert_eq!((drawn_again(&seals[..1]), drawn_again(&seals)), (0, TARGET));
 }
 
 #[test]
