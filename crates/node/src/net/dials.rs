@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use libp2p::swarm::ConnectionId;
 use libp2p::swarm::dial_opts::DialOpts;
 use swarmstep_protocol::PeerId;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use super::Network;
 use super::frame::Whereabouts;
@@ -33,14 +33,14 @@ impl Network {
         self.dial_even_own(address)
     }
 
-    /// The same, also for the address that this peer has found for itself, which may have become another's.
+    /// The same, also for this peer's own address, if that may be another's.
     pub(super) fn dial_even_own(&mut self, address: SocketAddr) -> Option<&mut Dial> {
         if !self.dials.contains_key(&address) {
-            let is_found = Some(address) == self.reach.found();
-            let way = if is_found { address } else { self.shortcuts.way_to(address) };
+            let is_in_doubt = Some(address) == self.reach.worth_dialling();
+            let way = if is_in_doubt { address } else { self.shortcuts.way_to(address) };
             let options = DialOpts::unknown_peer_id().address(multiaddr(way)).allocate_new_port().build();
             let connection = options.connection_id();
-            let is_own = address == self.listen_address || (Some(address) == self.announced && !is_found);
+            let is_own = address == self.listen_address || (Some(address) == self.announced && !is_in_doubt);
             if is_own || self.swarm.dial(options).inspect_err(|error| debug!(%address, %error, "no dial")).is_err() {
                 self.sessions.dial_ended(address);
                 return None;
@@ -67,6 +67,8 @@ impl Network {
         self.sessions.dial_ended(address);
         if answered.is_none() {
             self.shortcuts.failed(address, dial.way);
+        } else if self.reach.given.as_mut().is_some_and(|given| given.address == address && given.withdraw()) {
+            warn!("another peer answers at the public address {address}, so it is not used: give this machine's own");
         }
         if let Some(caller) = dial.caller
             && self.sessions.links.get(&caller).is_some_and(|link| link.peer() != answered)

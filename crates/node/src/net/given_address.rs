@@ -58,6 +58,11 @@ impl GivenAddress {
         self.failures == FAILURES_TO_GIVE_UP
     }
 
+    /// Says whether it was in use until now.
+    pub fn withdraw(&mut self) -> bool {
+        std::mem::replace(&mut self.failures, FAILURES_TO_GIVE_UP) < FAILURES_TO_GIVE_UP
+    }
+
     pub fn pass_second(&mut self) {
         self.wait_seconds = self.wait_seconds.saturating_sub(1);
     }

@@ -108,7 +108,7 @@ impl Network {
         let Some(link) = self.sessions.links.get_mut(&id) else { return };
         link.hello = Some(hello);
         self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
-        self.reach.member_is_at(hello.address);
+        self.reach.member_is_at(hello.address, link.remote);
         let link = &self.sessions.links[&id];
         if link.dialled {
             self.reach.seen_as(self.own_ip(hello.seen, link.remote))

@@ -280,7 +280,7 @@ impl Network {
                     self.spread_evaluations();
                     self.review_probes();
                     self.sessions.pass_second();
-                    self.reach.pass_second();
+                    self.pass_reachs_second();
                     self.porch.pass_second(&mut self.swarm.behaviour_mut().kademlia);
                     self.review_reach();
                     self.review_own_address();

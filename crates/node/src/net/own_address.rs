@@ -25,13 +25,13 @@ impl Network {
     /// Call each second.
     pub(super) fn review_own_address(&mut self) {
         self.own_address.wait_seconds = self.own_address.wait_seconds.saturating_sub(1);
-        if self.own_address.wait_seconds == 0 || self.own_address.address != self.reach.found() {
+        if self.own_address.wait_seconds == 0 || self.own_address.address != self.reach.worth_dialling() {
             self.check_own_address();
         }
     }
 
     pub(super) fn check_own_address(&mut self) {
-        let address = self.reach.found();
+        let address = self.reach.worth_dialling();
         if self.own_address.address != address {
             self.own_address = OwnAddress { address, ..OwnAddress::default() };
         }

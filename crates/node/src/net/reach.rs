@@ -18,6 +18,11 @@ pub(super) const PROOF_LASTS_SECONDS: u32 = 20;
 /// An address that once worked is given up only after so many call backs have failed, since the fault may be a helper's.
 pub(super) const FAILURES_TO_GIVE_UP: u32 = 2;
 
+/// A member's wider address counts for so long after its connection has ended.
+const ABSENCE_SECONDS: u32 = 3;
+/// The same for a housemate, who may be restarting, and would then show the world a roster of private addresses.
+const HOUSEMATES_ABSENCE_SECONDS: u32 = 30;
+
 #[derive(Debug, Default)]
 pub(super) struct Reach {
     /// Where it has been dialled.
@@ -27,8 +32,10 @@ pub(super) struct Reach {
     has_declined: bool,
     /// How far the widest address at which it has ever been dialled carries.
     dialled_scope: Option<Scope>,
-    /// How far the widest address of any member that it has met carries. Others come from there, and cannot use a narrower one.
+    /// How far the widest address of any member in touch carries. Others come from there, and cannot use a narrower one.
     swarm_scope: Option<Scope>,
+    /// That is forgotten after so long, unless a member shows it again.
+    swarm_scope_seconds: u32,
     /// Where this peer's own calls seem to come from, to the farthest of those that it has dialled.
     seen_as: Option<IpAddr>,
     /// Whether a call back to `seen_as` is still wanted.
@@ -73,21 +80,40 @@ impl Reach {
         self.standing_given().is_some() && self.given.as_ref().is_some_and(|given| !given.has_worked)
     }
 
+    /// An address that it announces, and that may be another member's.
+    pub(super) fn worth_dialling(&self) -> Option<SocketAddr> {
+        self.found().or(self.address().filter(|_| self.is_unproved()))
+    }
+
     /// Whether it has yet to find out for the first time if it can be dialled where it is now.
     pub(super) fn is_untested(&self) -> bool {
         let is_worth_testing = !self.has_declined && self.seen_as.is_none_or(|ip| self.carries_far_enough(ip));
         is_worth_testing && self.standing_given().or(self.address).is_none() && self.failures == 0
     }
 
-    /// A member says that it can be dialled at `address`.
-    pub(super) fn member_is_at(&mut self, address: Option<SocketAddr>) {
-        self.swarm_scope = self.swarm_scope.max(address.map(|address| Scope::of(address.ip())));
+    /// The member at the `remote` end of a connection says that it can be dialled at `address`.
+    pub(super) fn member_is_at(&mut self, address: Option<SocketAddr>, remote: SocketAddr) {
+        let scope = address.map(|address| Scope::of(address.ip()));
+        if scope >= self.swarm_scope {
+            let lasts = if scope > Some(Scope::of(remote.ip())) { HOUSEMATES_ABSENCE_SECONDS } else { ABSENCE_SECONDS };
+            (self.swarm_scope, self.swarm_scope_seconds) = (scope, lasts.max(self.swarm_scope_seconds));
+        }
     }
 
     /// Takes this for what is known, and counts attempts and failures from zero.
     fn settle(&mut self, address: Option<SocketAddr>, seen_as: Option<IpAddr>, in_doubt: bool) {
-        let Self { given, has_declined, dialled_scope, swarm_scope, .. } = std::mem::take(self);
-        *self = Self { address, given, has_declined, dialled_scope, swarm_scope, seen_as, in_doubt, ..Self::default() };
+        let Self { given, has_declined, dialled_scope, swarm_scope, swarm_scope_seconds, .. } = std::mem::take(self);
+        *self = Self {
+            address,
+            given,
+            has_declined,
+            dialled_scope,
+            swarm_scope,
+            swarm_scope_seconds,
+            seen_as,
+            in_doubt,
+            ..Self::default()
+        };
     }
 
     /// Whether it is known from farther away than at `ip`, or as far by IPv4, which more peers can dial than IPv6.
@@ -169,6 +195,8 @@ impl Reach {
             given.pass_second();
         }
         self.wait_seconds = self.wait_seconds.saturating_sub(1);
+        self.swarm_scope_seconds = self.swarm_scope_seconds.saturating_sub(1);
+        self.swarm_scope.take_if(|_| self.swarm_scope_seconds == 0);
         self.proof_age_seconds = self.proof_age_seconds.saturating_add(1);
         if !self.in_doubt && self.proof_age_seconds >= PROOF_LASTS_SECONDS {
             self.doubt();
@@ -260,11 +288,25 @@ mod tests {
         for given in [None, Some(home)] {
             let mut reach = Reach::new(given);
             reach.dialled_at(home);
-            reach.member_is_at(Some(at("192.168.0.2:4001")));
+            reach.member_is_at(Some(at("192.168.0.2:4001")), at("192.168.0.2:9"));
             assert_eq!(reach.address(), Some(home));
-            reach.member_is_at(Some(at("192.0.2.1:4001")));
+            reach.member_is_at(Some(at("192.0.2.1:4001")), at("192.168.0.2:9"));
             reach.dialled_at(home);
             assert_eq!(reach.address(), None);
+        }
+    }
+
+    #[test]
+    fn and_is_back_once_that_member_has_gone() {
+        for (remote, seconds) in [("192.0.2.1:9", 3), ("192.168.0.2:9", 30)] {
+            let mut reach = Reach::new(None);
+            reach.dialled_at(at("192.168.0.7:4001"));
+            reach.member_is_at(Some(at("192.0.2.1:4001")), at(remote));
+            let is_back = |_: &u32| {
+                reach.pass_second();
+                reach.address().is_some()
+            };
+            assert_eq!((1..100).find(is_back), Some(seconds));
         }
     }
 

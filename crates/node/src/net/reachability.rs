@@ -49,6 +49,13 @@ impl Network {
         self.reach.doubt();
     }
 
+    pub(super) fn pass_reachs_second(&mut self) {
+        self.reach.pass_second();
+        for link in self.sessions.links.values() {
+            self.reach.member_is_at(link.hello.and_then(|hello| hello.address), link.remote);
+        }
+    }
+
     /// Announces any change in where this peer can be dialled, and asks for a call back if one is due.
     pub(super) fn review_reach(&mut self) {
         let address = self.reach.address();
@@ -107,7 +114,7 @@ impl Network {
         match word {
             Whereabouts::Address(address) => {
                 hello.address = address;
-                self.reach.member_is_at(address);
+                self.reach.member_is_at(address, *remote);
                 self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
                 self.review_reach();
                 self.introduce_housemates(id);

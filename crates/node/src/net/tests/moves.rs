@@ -151,3 +151,12 @@ async fn a_peer_whose_usual_port_was_taken_answers_at_both_once_that_is_free() {
         assert!(matches!(caller.news().await, Met(contact) if contact.id == peer.id));
     }
 }
+
+#[tokio::test]
+async fn a_peer_that_is_given_another_members_address_meets_that_member_and_gives_the_address_up() {
+    let first = Host::with(public()).await;
+    let mut second = Host::with(Settings { public_address: Some(first.address), ..settings() }).await;
+    assert!(matches!(second.news().await, Met(contact) if contact.id == first.id));
+    let given = first.address;
+    second.until(move |network| network.announced != Some(given)).await;
+}
