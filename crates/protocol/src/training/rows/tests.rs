@@ -42,7 +42,7 @@ fn preshuffled_rows_are_read_in_order_and_a_lane_with_none_to_read_is_left() {
     (charter.clauses.preshuffled, charter.target) = (true, Samples(11));
     let mut rows = Rows::new(&charter, 1000, 0).unwrap();
     assert!((0..1000).all(|id| rows.row(id) == Some(id)));
-    rows.begin(Epoch(1), &seating(2, 0));
+    rows.begin(Epoch(1), &Seating { target: charter.target, ..seating(2, 0) });
     let drawn: Vec<u64> = (0..2000).map(|_| rows.draw(1).unwrap()[0].start).collect();
     assert!(drawn[..500].iter().all(|&id| id < 500));
     assert_eq!(BTreeSet::from_iter(drawn).len(), 1000);
@@ -72,7 +72,7 @@ fn rows_whose_step_is_undone_return_to_the_pass() {
         seals.iter().for_each(|seal| rows.sealed(seal));
         rows.draw(9900).unwrap().into_iter().flatten().filter(|id| *id < TARGET).count() as u64
     };
-    let seals = [closing(&genesis, 0, &chunks(1.0)), skipping(&genesis, 1, Epoch(5))].map(sealed);
+    let seals = [closing(&genesis, 1, &chunks(1.0)), skipping(&genesis, 1, Epoch(5))].map(sealed);
     assert_eq!((drawn_again(&seals[..1]), drawn_again(&seals)), (0, TARGET));
 }
 
