@@ -72,8 +72,15 @@ class LocalModel:
         if not self._is_loaded:
             self._load_parameters(parameters, fixed)
             for tensor, slot in self._loaded_once:
+                built = slot.tensor.clone() if _follows_from_config(slot) else None
                 # The module may resize a buffer, which it cannot once NumPy has seen its memory.
                 _copy_staged(fixed, tensor.offset, real_view(slot.tensor))
+                if built is not None and not torch.allclose(built, slot.tensor, rtol=0.02, atol=1e-4):
+                    warnings.warn(
+                        f"the run's {tensor.name} has replaced the one that this model's config gives: use the "
+                        "organiser's config. To change it, the organiser must write the weights anew with save_weights",
+                        stacklevel=5,
+                    )
             # A module may read its parameters here, or write to them. So they are loaded before and after.
             self._inventory.set_extra_states()
             saved = {tensor.name: (slot.owner, slot.key) for tensor, slot in self._loaded_once if slot.kind == "buffer"}
@@ -203,6 +210,10 @@ class LocalModel:
             (ours.shape, ours.stride(), ours.data_ptr()) if ours.layout == torch.strided else (ours.shape,)
             for _, ours in self._trained + self._frozen
         ]
+
+
+def _follows_from_config(slot: Slot) -> bool:
+    return slot.kind == "unsaved buffer" and type(slot.owner).__module__.startswith("transformers.")
 
 
 def _first_of(names: list[str]) -> str:

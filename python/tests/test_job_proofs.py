@@ -168,3 +168,37 @@ def test_what_a_models_code_freezes_stays_frozen_in_its_loaded_weights(folder):
         for model in (built, models.load(str(folder / "moe"), config))
     ]
     assert frozen[0] and frozen[0] == frozen[1]
+
+
+def init_from(office, folder, weights, config):
+    (folder / "config.json").write_text(json.dumps(config))
+    (folder / "run.toml").write_text(f'weights = "{weights}"\n' + RUN + MODEL_JOB)
+    return _core.command(["swarmstep", "init", f"{folder}/run.toml", f"--dir={office.dir}"])
+
+
+def with_theta(theta):
+    return LLAMA | {"rope_parameters": {"rope_type": "default", "rope_theta": theta}}
+
+
+def test_a_job_that_begins_from_another_configs_weights_has_its_own_rotary_table(office, folder):
+    swarmstep.save_weights(models.build(models.configure(with_theta(10.0))), folder / "old")
+    assert init_from(office, folder, "old", with_theta(1e6)) == 0
+    model = models.build(models.configure(with_theta(1e6)))
+    built = model.model.rotary_emb.inv_freq.clone()
+    office.first(model)
+    assert torch.equal(model.model.rotary_emb.inv_freq, built)
+
+
+def test_a_loop_whose_rotary_table_the_run_replaces_is_told_so(office):
+    office.init(models.build(models.configure(with_theta(10.0))))
+    with pytest.warns(UserWarning, match="inv_freq has replaced"):
+        office.first(models.build(models.configure(with_theta(1e6))))
+
+
+@pytest.mark.parametrize(("name", "words"), [("q_proj", "is quantized"), ("q_norm", "has no use for")])
+def test_weights_that_are_quantized_or_have_a_tensor_to_spare_are_refused(office, folder, capfd, name, words):
+    odd = torch.ones(32, 32, dtype=torch.int8 if name == "q_proj" else torch.float32)
+    tensors = models.build(models.configure(LLAMA)).state_dict() | {f"model.layers.0.self_attn.{name}.weight": odd}
+    save_file(tensors, folder / "odd", {"format": "pt"})
+    assert init_from(office, folder, "odd", LLAMA) != 0
+    assert words in capfd.readouterr().err

@@ -13,7 +13,7 @@ import swarmstep
 from runs import COMMAND, PATIENCE_S, command, wait_until
 from swarmstep import _core
 from swarmstep.errors import JobError
-from swarmstep.jobs import machine, models, service, shard, train
+from swarmstep.jobs import machine, models, pauses, service, shard, train
 from swarmstep.jobs.description import LanguageModel
 from swarmstep.jobs.held_out import HeldOut
 from swarmstep.jobs.prepare import read_index
@@ -161,3 +161,16 @@ def test_an_evaluation_can_be_called_off_and_a_slow_one_leaves_time_to_train(tmp
 def test_memory_is_not_planned_to_the_last_byte(monkeypatch):
     monkeypatch.setattr(machine, "free_bytes", lambda _: 10**9)
     assert machine.room_for_batches(machine.find_device("cpu"), 0, 95 * 10**7) < 0
+
+
+def test_a_paused_trainer_leaves_at_its_last_epoch(office, tmp_path):
+    init(office, tmp_path)
+    first, folder = office.first(), tmp_path / "ada"
+    folder.mkdir()
+    (folder / pauses.PAUSE_FILE).touch()
+    words = ["train", office.invite("ada", first.address, vote=False), "--yes", "--max-monthly=none", *ON_LOOPBACK]
+    ada = office.spawn(COMMAND, *words, f"--dir={folder}", "--until-epoch=2", stderr=subprocess.STDOUT)
+    assert any("Paused until" in line for line in ada.stdout)
+    while first.epoch < 3:
+        first.step([0.01] * first.run.size, first.draw(8))
+    assert ada.wait(PATIENCE_S) == 0

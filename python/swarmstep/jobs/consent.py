@@ -49,6 +49,7 @@ def describe(preview: Preview, job: Job) -> None:
         say(f"  Its text is read {size(index.shard_bytes(0))} at a time, from {' or '.join(job.sources)}.")
     say(f"  Joining downloads {size(preview.state_bytes)}. Each epoch then moves about {size(preview.epoch_bytes)}.")
     say(f"  Around the clock that can be {size(preview.monthly_bytes)} a month, and more on a fast link.")
+    say("  That is with the run's first settings. If the organiser has changed them, it can be ten times as much.")
     say(f"  Its files go in {preview.folder}.")
 
 

@@ -54,7 +54,7 @@ class Trainer:
         with Optimizer(self._model, invitation, **settings) as optimizer:
             # The shards' hashes prove the rows, so the sampler needs only their number.
             batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
-            rest = functools.partial(_rest, optimizer)
+            rest = functools.partial(_rest, optimizer, last_epoch)
 
             def may_evaluate() -> bool:
                 pauses.wait(rest)
@@ -115,7 +115,7 @@ def _is_on(optimizer: Optimizer) -> bool:
     return optimizer._is_needed_after_end() is None
 
 
-def _rest(optimizer: Optimizer) -> bool:
-    """Tells the peer that nothing is being computed. Gives whether the run still goes on."""
+def _rest(optimizer: Optimizer, last_epoch: float) -> bool:
+    """Tells the peer that nothing is being computed. Gives whether there is still anything to wait for."""
     optimizer._node.set_resting(True)
-    return _is_on(optimizer)
+    return _is_on(optimizer) and (optimizer.status()["epoch"] or 0) < last_epoch

@@ -4,7 +4,7 @@ import ast
 import json
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,6 +36,8 @@ def answer(request: str) -> str:
     asked = json.loads(request)
     try:
         job = _prepare(asked["table"], Path(asked["folder"]), asked["weights"])
+        if isinstance(job, LanguageModel) and (given := asked.get("given_weights")):
+            _refuse_quantized(given)
         if len(text := description.write(job)) > _MAX_BYTES:
             raise _Refusal("shards", "the job is over 8 MB: use a larger --shard-size, or a shorter script")
     except _Refusal as refusal:
@@ -124,6 +126,17 @@ def _check_tokenizer(model: str, index: Index) -> None:
         raise JobError(f"the shards' tokens are from {index.tokenizer}, and mean other things to the model: {advice}")
 
 
+def _refuse_quantized(path: str) -> None:
+    from safetensors import SafetensorError, safe_open
+
+    # `init` itself says what is wrong with a file that cannot be read.
+    with suppress(OSError, SafetensorError), safe_open(path, "pt") as file:
+        for name in file.keys():  # noqa: SIM118
+            if name.endswith("weight") and file.get_slice(name).get_dtype() not in ("F64", "F32", "F16", "BF16"):
+                advice = "name the weights that it was made from"
+                raise _Refusal("", f"{name} in {path} is quantized, and a run trains whole weights: {advice}")
+
+
 def _source(source: str, folder: Path) -> str:
     if is_url(source):
         try:
@@ -140,11 +153,16 @@ def _source(source: str, folder: Path) -> str:
 def check_tensors(job_text: str, run_text: str) -> None:
     """Raises unless the model that a volunteer builds from the charter has just the charter's tensors."""
     if isinstance(job := description.read(job_text), LanguageModel):
+        from .. import matching
+        from ..inventory import Inventory
         from ..local_model import LocalModel
         from ..member import _run
         from . import models
 
-        LocalModel(models.build(models.configure(job.config)), _run(run_text))
+        model, run = models.build(models.configure(job.config)), _run(run_text)
+        if unused := matching.match(Inventory(model), run).unused:
+            raise JobError(f"the model has no use for {unused[0]}: name the config that the weights were trained with")
+        LocalModel(model, run)
 
 
 def read_index(folder: Path) -> Index:

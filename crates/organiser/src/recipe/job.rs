@@ -8,6 +8,8 @@ use std::sync::OnceLock;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use swarmstep_protocol::Charter;
+use swarmstep_tensor::buffers::UNSAVED_PREFIX;
+use swarmstep_tensor::weights::Weights;
 use tempfile::TempDir;
 use toml::Spanned;
 
@@ -48,8 +50,21 @@ pub(super) struct Job {
     /// For the charter.
     pub description: String,
     pub has_shards: bool,
+    /// Whether the weights may have been saved from a model with another config.
+    has_others_weights: bool,
     /// Holds the first weights, if the file names none.
     _scratch: TempDir,
+}
+
+impl Job {
+    /// Takes out the tables that follow from a config, such as the rotary one, so that each volunteer builds the job's.
+    pub fn drop_stale_tables(&self, weights: &mut Weights) {
+        let is_kept = |name: &String| !(self.has_others_weights && name.starts_with(UNSAVED_PREFIX));
+        weights.tensors.retain(|name, _| is_kept(name));
+        weights.tied.retain(|name, _| is_kept(name));
+        weights.fixed.retain(is_kept);
+        weights.averaged.retain(is_kept);
+    }
 }
 
 /// What `weights` is in a file that leaves them to its job.
@@ -67,7 +82,9 @@ pub(super) fn prepare(file: &mut File, folder: &Path) -> Result<Option<Job>, Mis
     let scratch = tempfile::tempdir().map_err(|cause| refusal("", format!("no temporary folder: {cause}")))?;
     let weights = scratch.path().join("weights.safetensors");
     let wanted = (file.weights == no_weights()).then(|| weights.to_string_lossy());
-    let request = json!({ "table": file.job, "folder": folder.to_string_lossy(), "weights": wanted });
+    let given = wanted.is_none().then(|| folder.join(file.weights.get_ref()).to_string_lossy().into_owned());
+    let request =
+        json!({ "table": file.job, "folder": folder.to_string_lossy(), "weights": wanted, "given_weights": given });
     let answer = preparer(&request.to_string()).map_err(|problem| refusal("", problem))?;
     let (description, rows) = match serde_json::from_str(&answer).map_err(|cause| refusal("", cause.to_string()))? {
         Answer::Prepared { description, rows } => (description, rows),
@@ -82,5 +99,10 @@ pub(super) fn prepare(file: &mut File, folder: &Path) -> Result<Option<Job>, Mis
         checked(file.fingerprint.as_ref(), "fingerprint", rule, |_| false)?;
         file.rows = Some(Spanned::new(span_of("shards"), rows));
     }
-    Ok(Some(Job { description, has_shards: rows.is_some(), _scratch: scratch }))
+    Ok(Some(Job {
+        description,
+        has_shards: rows.is_some(),
+        has_others_weights: rows.is_some() && given.is_some(),
+        _scratch: scratch,
+    }))
 }

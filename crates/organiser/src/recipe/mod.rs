@@ -162,6 +162,7 @@ impl Recipe {
         if let Some(name) = weights.lacks.take() {
             return Err(in_weights(Flaw::OnlyAnAdapter(name)));
         }
+        job.iter().for_each(|job| job.drop_stale_tables(&mut weights));
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
             tensors::sort(&file, &weights, &aliases)?;
