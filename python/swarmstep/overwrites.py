@@ -24,7 +24,7 @@ class Overwrites:
     """What the batches have shown of one buffer."""
 
     def __init__(self, shape: tuple[int, ...]) -> None:
-        self._shape = shape
+        self._shape, self._has_row_for_each_sample = shape, False
         self._axes = [_Evidence(axis) for axis, size in enumerate(shape) if size > 1]
 
     def holds_samples(self, old: Array, new: Array, samples: int) -> bool:
@@ -33,11 +33,10 @@ class Overwrites:
         changed = old != new
         for axis in self._axes:
             axis.add(old, new, changed)
-        has_row_for_each = (
-            len(self._axes) > 1 and self._shape[0] == samples > 1 and changed.reshape(samples, -1).any(1).all()
-        )
+        if len(self._axes) > 1 and self._shape[0] == samples > 1 and changed.reshape(samples, -1).any(1).all():
+            self._has_row_for_each_sample = True
         # While all its rows are alike, as zeros are, no trace of them can be looked for.
-        if has_row_for_each and self._axes[0].old_square == 0 and self._axes[0].are_unrelated():
+        if self._has_row_for_each_sample and self._axes[0].old_square == 0 and self._axes[0].are_unrelated():
             return True
         return any(axis.are_unrelated() and axis.keeps_nothing() for axis in self._axes)
 

@@ -1,8 +1,9 @@
 """After `amend --codec f32` has begun in a run that was made with rot2-4, `train` still asks for consent with the old traffic.
 --control makes the run with f32."""
 
-from rig_volunteer import *
 import re
+
+from rig_volunteer import *
 
 
 def play(rig):

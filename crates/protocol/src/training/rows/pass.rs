@@ -98,7 +98,7 @@ impl Pass {
     }
 
     /// The end of the unused stretch that has this id.
-    fn unused_end(&self, id: u64) -> Option<u64> {
+    pub fn unused_end(&self, id: u64) -> Option<u64> {
         self.unused.range(..=id).next_back().map(|(_, &end)| end).filter(|&end| id < end)
     }
 

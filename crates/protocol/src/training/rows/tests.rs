@@ -67,13 +67,13 @@ fn one_that_is_lowered_lets_passes_begin() {
 #[test]
 fn rows_whose_step_is_undone_return_to_the_pass() {
     let genesis = Seal::genesis(&CHARTER);
-    let drawn_again = |seals: &[Seal]| {
+    let unused = |seals: &[Seal]| {
         let mut rows = Rows::new(&CHARTER, 10_000, 0).unwrap();
         seals.iter().for_each(|seal| rows.sealed(seal));
-        rows.draw(9900).unwrap().into_iter().flatten().filter(|id| *id < TARGET).count() as u64
+        (0..TARGET).filter_map(|id| rows.pass.as_ref()?.unused_end(id)).count() as u64
     };
     let seals = [closing(&genesis, 1, &chunks(1.0)), skipping(&genesis, 1, Epoch(5))].map(sealed);
-    assert_eq!((drawn_again(&seals[..1]), drawn_again(&seals)), (0, TARGET));
+    assert_eq!((unused(&seals[..1]), unused(&seals)), (0, TARGET));
 }
 
 #[test]
