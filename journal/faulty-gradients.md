@@ -54,6 +54,5 @@ For each changed buffer a batch takes the ratio of its own values' size to the s
 
 - A peer measures and reports its own norm, so this stops faults and not lies.
 - Noise within ten times the others' norm counts. So does a faulty peer while it trains alone, or while it and its like are most of the trainers.
-- Gradients that are zero or too small count. If one of two trainers has given those from the run's first epoch, the sound one is left out.
-- So does a peer whose gradients are zero. A quick one then fills most of each epoch.
+- Gradients that are zero or too small [count for a while](bugs/wrong-450-faults-that-look-sound.md). If one of two trainers has given those from the run's first epoch, the sound one is left out.
 - The simulator's gradients have no norms, so the fuzzer does not play this rule.

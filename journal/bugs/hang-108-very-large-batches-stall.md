@@ -1,6 +1,6 @@
 # HANG 108: legal, very large batches stall the run
 
-**Open.** No fix has been tried.
+**Fixed.** From version 3002 on, the limit allows for every batch that the package does.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ With batches of 512 and gradients of a fifth of `gradient_limit`, a target of 16
 
 `Charter::limit_for` believes only four targets' worth of samples, while Python checks against the whole limit.
 
+## Fix
+
+`limit_for` believes a target's worth of samples and the largest legal batch. The batches of a sum that is refused all the same count as `too_large` or `not_finite`, at once.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_108_batches_of_over_four_targets_are_refused_under_the_limit.py) is expected to fail.
+`the_largest_batch_that_a_loop_may_give_can_be_at_the_limit` and `the_batches_of_a_sum_that_is_over_the_limit_are_dropped_as_too_large`, in `crates/protocol/src/tests`.
 
-## What is left
+## Cost
 
-Believe as many samples as the package allows in a batch, and a target more.
+A member that lies about its samples is believed for five targets and not four, and for more where the target is under 256 or has been lowered.

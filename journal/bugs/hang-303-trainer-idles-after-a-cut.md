@@ -1,6 +1,6 @@
 # HANG 303: with no quorum online, a short cut leaves a trainer idle for the rest of the epoch
 
-**Open.** No fix has been tried.
+**Fixed.** The round begins again for it, as for any guest.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ Seven of twelve voters were online, and the one fast trainer was cut off for 25 
 
 The peer begins a round of its own, and may not take its old seat again. Without a quorum the round's leader does not regroup for it (`commit/decision.rs`).
 
+## Fix
+
+`needs_new_infos` also counts those who are in the roster and have not taken their seats.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_303_trainer_idles_after_a_short_cut.py) is expected to fail.
+`a_trainer_that_is_back_from_a_cut_is_seated_again_though_no_quorum_is_online`, in `crates/protocol/tests/hostile/idle_trainers.rs`.
 
 ## What is left
 
-Have `needs_new_infos` tell guests by whether they have taken their seats.
+If the round has contributions already, the trainer waits until that round is a minute old.

@@ -1,6 +1,6 @@
 # LATE 304: beside a large state, an aborted round drops the gradients for the next epoch
 
-**Open.** No fix has been tried.
+**Fixed.** What was computed ahead is kept.
 
 ## How it showed
 
@@ -11,10 +11,15 @@ With a state of 512 MB, two of three deciders were killed. About half of the bat
 
 The new round has no forecast for a moment, so a top-up begins, and there is room for only one accumulator (`training/mod.rs`).
 
+## Fix
+
+A round with no forecast begins no top-up that would displace that accumulator, for as long as a forecast may take. If a top-up is needed after all, the accumulator is encoded first, waits on the disk,
+and is offered when its epoch opens.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/late_304_aborted_round_drops_gradients_beside_a_large_state.py) is expected to fail.
+`beside_a_large_state_what_was_computed_ahead_outlasts_an_aborted_round_and_its_top_ups`, in `crates/protocol/src/tests/training.rs`.
 
-## What is left
+## Cost
 
-Begin no unasked top-up while there is an accumulator for the next epoch.
+Such a contribution is cut early, so the next epoch may need a top-up too.

@@ -1,6 +1,6 @@
 # WRONG 122: a rare class is left out as a faulty machine's work
 
-**Narrowed.** Rare examples count once a few trainers of a group have met some. They do not where few trainers are spread over several groups.
+**Narrowed.** Rare examples count once a few trainers have met some. A run's first few are left out.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ A trainer's usual norm covers its last 256 samples. Anything rarer is in under h
 ## Fix
 
 A fault stays with its machine, and hard examples come to every trainer. So each trainer remembers its largest *spike*: a contribution that was far over its epoch's median,
-when it was like the others before and within four epochs after. A large contribution counts if three other trainers of the group, or half of all, have had a spike of at least a tenth of its size.
+when it was like the others before and within four epochs after. A large contribution counts if three other trainers, or half of all, have had a spike of at least a tenth of its size.
 Its own peer must have been like the others within its last three epochs. So a machine that breaks is out by its fourth, and one that starts broken never counts.
 
 | other option | why not |
@@ -25,18 +25,20 @@ Its own peer must have been like the others within its last three epochs. So a m
 
 With the same fifteen trainers, 70 positive rows counted where 81 were due, in one run. The held-out loss was 0.0033, against 0.0036 in one process.
 
+Since version 3002 the spikes of [all groups](wrong-300-faulty-majority-in-one-group.md) count, and they outlast a restart. A spike is halved every 500 epochs, or it would excuse faults of its size for good.
+
 ## Tests
 
 In `crates/protocol/tests/hostile/outliers.rs`, `hard_examples_count_however_rare_they_are_once_other_trainers_have_met_some` failed before.
-Two tests beside it keep faulty machines out, both lasting and passing ones.
+Two tests beside it keep faulty machines out, both lasting and passing ones. Two more have several groups, and a blackout.
 
 ## Cost
 
 A report is up to ten bytes longer. It is a new form, so a run that began with version 3000 has the fix only after `amend --upgrade`.
 
-In a run that has such spikes, a fault of up to ten times their size counts for up to three epochs in a row. Four machines of one group that each fail now and then vouch for each other.
+In a run that has such spikes, a fault of up to ten times their size counts for up to three epochs in a row. Four machines that each fail now and then vouch for each other.
 
 ## What is left
 
-- The first few rare examples are left out, and again after most trainers have restarted, since spikes are not stored.
-- A leader knows only its own group's spikes. `hard_examples_count_though_few_trainers_are_spread_over_several_groups` is expected to fail. The groups' tallies could carry them to the round's leader, as they do the median.
+A run's first hard examples are left out, until three trainers have each met one. `a_runs_first_hard_examples_count` is expected to fail.
+No rule on norms can mend that: up to that epoch, every report is the same as in a run in which that machine has just broken. Only another machine that computed the same rows could tell.

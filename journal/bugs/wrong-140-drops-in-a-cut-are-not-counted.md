@@ -1,6 +1,6 @@
 # WRONG 140: `batches_dropped` misses what a cut costs
 
-**Open.** No fix has been tried.
+**Fixed.** A peer looks its offers up in the seals that it has jumped over.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ After cuts of 9 s, four peers had 113, 100, 95 and 168 batches in no seal, and w
 
 A peer takes its offers to have counted in an epoch that it jumped over (`training/drops.rs`).
 
+## Fix
+
+An offer waits until the peer has its epoch's seal. Batches that were sealed on a branch are counted when the peer leaves that branch, unless a rollback undid it.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/wrong_140_batches_dropped_misses_those_lost_in_a_cut.py) is expected to fail.
+The first three in `crates/protocol/src/tests/training.rs`.
 
 ## What is left
 
-Look the offer up in that epoch's seal, which the peer's chain usually has.
+After so long an absence that it downloads the state, a peer may never get that seal. Its one epoch's offers then count as dropped unless it heard that epoch begin to close.

@@ -1,6 +1,6 @@
 # WRONG 300: faulty trainers count if they are most of one group
 
-**Open.** No fix has been tried.
+**Fixed.** From version 3002 on, all groups go by the median of all trainers.
 
 ## How it showed
 
@@ -11,10 +11,15 @@ Of 50 peers five trained, and two of those gave gradients 1,000 times too large.
 
 A group with most of the trainers goes by its own median, and the swarm's is a median of the groups' medians, which just over a quarter of the trainers can set (`types/norms.rs`).
 
+## Fix
+
+Each group's leader sends its members' norms to the round's leader, which answers with one standard for all (`types/census.rs`). The trainers of a group that has yet to report
+[are taken to be sound](wrong-128-faulty-trainer-after-a-restart.md) for ten seconds.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/wrong_300_two_faulty_of_five_count_in_a_swarm_of_two_groups.py) is expected to fail.
+`a_faulty_minority_is_left_out_however_it_is_spread_over_the_groups`, in `crates/protocol/tests/hostile/outliers.rs`, tries every pair of five trainers.
 
-## What is left
+## Cost
 
-Have the groups' tallies carry their trainers' norms, so that all go by the true median. That would end WRONG 122 too.
+In a swarm of several groups, the round's leader receives about 20 bytes for each trainer whenever a group's norms have changed.

@@ -26,5 +26,5 @@ The contributions' norms would not have done: under `factored` only what the fac
 
 The norm is an estimate, which is less exact where a few blocks have nearly all of a gradient.
 
-The `rot` codecs share one rotation, so trainers with the very same gradient have the same errors, of which only a part is taken out. With Muon and clipping, their groups' sums now each have a rotation of their own.
-Where every peer runs the optimizer, the norm still has their rounding noise, as the guide says.
+Under the `rot` codecs' shared rotation, equal gradients had equal errors, and the first form of the fix left `rot1-1` 7% off. With Muon and clipping each contribution now has a rotation of its own, which makes sums dearer.
+Where every peer runs the optimizer, the norm still has those codecs' rounding noise, as the guide says.

@@ -105,15 +105,14 @@ def test_a_paused_trainer_is_shown_truly_leaves_a_closed_run_and_does_not_wait_f
     command("pause", "--dir", folder)
     assert any("Paused until" in line for line in ada.stdout)
 
-    def is_shown_at_rest():
+    def shown():
         status = json.loads(command("status", "--json", "--dir", folder))
-        # A pause that comes after the peer has begun to send leaves it in a round that nobody has the samples to close.
-        return status["phase"] in ("helping", "averaging") and status["run"]["target_samples"] == 64
+        return status["phase"], status["run"]["target_samples"]
 
-    wait_until(is_shown_at_rest)
+    wait_until(lambda: shown() == ("helping", 64))
     # A round that can close is over by then.
     time.sleep(3)
-    wait_until(is_shown_at_rest)
+    wait_until(lambda: shown() == ("helping", 64))
     command(*amend, "--end")
     command(*amend, "--close")
     assert ada.wait(PATIENCE_S) == 0

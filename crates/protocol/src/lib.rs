@@ -50,6 +50,7 @@ pub use crate::types::ids::{
     BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, PeerKey, RoundId, Samples, SealName,
 };
 pub use crate::types::keys::{FakePasses, FakeSigner, Passes, Signature, Signer, Verifier};
+pub use crate::types::norm_memory::NormMemory;
 pub use crate::types::payload::{Contents, Manifest, Payload};
 pub use crate::types::receipt::{ReceiptError, Voucher};
 pub use crate::types::rendezvous;

@@ -142,6 +142,10 @@ impl Past<'_> {
         if sealed.groups.is_empty() || sealed.groups.iter().any(Vec::is_empty) {
             return Err(RecomputeError::NoGroups { epoch });
         }
+        let codec = self.stand_in.codec();
+        let format = codec.format(Stage::GroupSum);
+        let notes_noise =
+            self.stand_in.model().steps_at_owners() && self.stand_in.clip_norm.is_some() && format.rotates();
         let (mut total, mut groups) = (Amount::default(), Vec::new());
         for ids in &sealed.groups {
             let (mut amount, mut group) = (Amount::default(), Vec::new());
@@ -150,17 +154,17 @@ impl Past<'_> {
                     self.history.offer(id).map(|(_, offered)| offered).filter(|offered| !offered.spans.is_empty());
                 let offered = offered.ok_or_else(|| RecomputeError::NeverOffered { epoch, id: id.clone() })?;
                 amount = amount + Amount::from(Samples(offered.sample_count())).discounted(offered.format);
-                let encoding =
-                    Encoding { epoch: Epoch(epoch), first_sample: offered.spans[0].0, format: offered.format };
+                let encoding = Encoding {
+                    epoch: Epoch(epoch),
+                    first_sample: offered.spans[0].0,
+                    format: offered.format,
+                    rotates_apart: notes_noise,
+                };
                 group.push((encoding, self.gradient(epoch, offered)?.chunks(self.stand_in)));
             }
             total = total + amount;
             groups.push(group);
         }
-        let codec = self.stand_in.codec();
-        let format = codec.format(Stage::GroupSum);
-        let notes_noise =
-            self.stand_in.model().steps_at_owners() && self.stand_in.clip_norm.is_some() && format.rotates();
         let next_chunk = |index| {
             let starts = self.stand_in.model().row_starts(index);
             let group_sums = groups.iter_mut().map(|group| {

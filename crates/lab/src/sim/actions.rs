@@ -38,6 +38,8 @@ impl Shift<'_> {
                 self.record_deletion(seal);
             }
             Action::DeleteUpdate(seal) => process.delete(now, Write::DeleteUpdate(seal)),
+            // Gradients have no norms here.
+            Action::RememberNorms(_) => {}
             Action::Remember(_) if machine.disk.full || machine.disk.faults.ordered.over_quota => {}
             Action::Remember(addresses) => machine.disk.remembered = addresses,
             Action::Greet(_)

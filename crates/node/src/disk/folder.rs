@@ -32,8 +32,8 @@ pub const IDENTITY_FILE: &str = "identity.key";
 pub const INVITATION_FILE: &str = "invitation";
 const KEY_BYTES: u64 = 64;
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
-const CHECKSUMMED_FILES: [&str; 9] =
-    ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic", "traffic.1"];
+const CHECKSUMMED_FILES: [&str; 10] =
+    ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "norms", "traffic", "traffic.1"];
 const OTHER_FILES: [&str; 10] = [
     NEWEST_FILE,
     "seals.log",

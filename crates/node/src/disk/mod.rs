@@ -11,6 +11,7 @@
 //! | `seals.log`, `older-seals.log` | the newest 256 to 512 MB of the chain of seals |
 //! | `keep-all-seals` | nothing; if it is there, `seals.log` keeps the whole chain |
 //! | `addresses`, `port` | where the swarm was last seen, and where this peer last listened |
+//! | `norms` | how large this peer's gradients and the swarm's have been |
 //! | `last-epoch` | the epoch at which it left, until it starts again |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
 //! | `traffic`, `traffic.1` | two copies of the count of bytes that it has moved this month |
@@ -37,6 +38,7 @@ mod journal_check;
 pub(crate) mod last_epoch;
 mod lock;
 mod mark;
+mod norms;
 mod old_folder;
 mod original;
 mod outer_mark;
@@ -72,6 +74,7 @@ pub(crate) use journal_check::JournalCheck;
 pub(crate) use lock::Lock;
 pub use lock::is_idle;
 pub use mark::MARK_FILES;
+pub(crate) use norms::norms;
 pub use old_folder::{OldFolderError, OldState, read_old_folder};
 pub(crate) use original::{Certainty, ORIGINAL_FILE};
 pub use outer_mark::usual_mark_places;

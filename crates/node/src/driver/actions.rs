@@ -74,6 +74,7 @@ impl Driver {
             }
             Action::Delete(seal) => self.storage.files.submit(storage::Task::Delete(seal)),
             Action::DeleteUpdate(seal) => self.storage.updates.submit(storage::UpdateTask::Delete(seal)),
+            Action::RememberNorms(norms) => self.storage.files.submit(storage::Task::RememberNorms(norms)),
             Action::Remember(addresses) => self.storage.files.submit(storage::Task::Remember(addresses)),
             Action::Note(note) => {
                 match &note {

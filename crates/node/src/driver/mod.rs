@@ -175,7 +175,7 @@ impl Driver {
             id,
             network,
             admission,
-            peer: Peer::new(start, clock.now()),
+            peer: Peer::new(start, clock.now()).with_norms(disk::norms(&folder.path).read().unwrap_or_default()),
             rendezvous,
             clock,
             ticked_at: Moment::now(),

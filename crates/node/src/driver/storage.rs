@@ -8,7 +8,7 @@ use std::mem::discriminant;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Anchor, Charter, Epoch, Event, JobId, Payload, Seal, VoteFile};
+use swarmstep_protocol::{Anchor, Charter, Epoch, Event, JobId, NormMemory, Payload, Seal, VoteFile};
 use swarmstep_tensor::{Chunk, Hash, Stage, checkpoint};
 use tracing::warn;
 
@@ -28,6 +28,7 @@ pub(super) enum Task {
     Delete(Hash),
     Log(Vec<Seal>),
     Remember(Vec<SocketAddr>),
+    RememberNorms(Box<NormMemory>),
     Paperwork(Paperwork),
 }
 
@@ -142,6 +143,7 @@ impl Storage {
                 .try_for_each(|log| log.append_all(new.iter().map(Seal::unchecked)))
                 .unwrap_or_else(|error| warn!("{error}")),
             Task::Paperwork(paperwork) => paperwork.write(),
+            Task::RememberNorms(norms) => disk::norms(&path).write(&norms),
             Task::Remember(known) => addresses.write(&known).unwrap_or_else(|error| warn!("{error}")),
         })?;
         Ok(Self { marks, votes, updates, files, _lock: lock })
@@ -159,12 +161,13 @@ impl Storage {
 /// Folds a task into a waiting one of its kind, if it is of those that come whether or not the last is done. Each takes
 /// a sync or more, so on a slow disk they would pile up, and keep the states waiting for ever longer.
 fn merge(waiting: &mut VecDeque<Task>, task: Task) -> Option<Task> {
-    if !matches!(task, Task::Log(_) | Task::Remember(_) | Task::Paperwork(_)) {
+    if !matches!(task, Task::Log(_) | Task::Remember(_) | Task::RememberNorms(_) | Task::Paperwork(_)) {
         return Some(task);
     }
     match (waiting.iter_mut().rfind(|it| discriminant(*it) == discriminant(&task)), task) {
         (Some(Task::Log(seals)), Task::Log(later)) if seals.len() < MAX_SEALS_AT_ONCE => seals.extend(later),
         (Some(Task::Remember(addresses)), Task::Remember(later)) => *addresses = later,
+        (Some(Task::RememberNorms(norms)), Task::RememberNorms(later)) => *norms = later,
         (Some(Task::Paperwork(paperwork)), Task::Paperwork(later)) => paperwork.update(later),
         (_, task) => return Some(task),
     }

@@ -111,7 +111,8 @@ fn encode(
     contribution: &Contribution,
     chunks: impl Iterator<Item = impl Into<Chunk>> + Send,
 ) -> Option<(Vec<Payload>, f32)> {
-    let (model, limit, encoding) = (&charter.model, charter.limit_for(contribution.amount()), contribution.encoding());
+    let (model, limit, encoding) =
+        (&charter.model, charter.limit_for(contribution.amount()), contribution.encoding(charter));
     let encoded = cores::map(model, chunks, |index, chunk| {
         let chunk = Some(chunk.into()).filter(|chunk| chunk.len() == model.gradient_chunk_len(index))?;
         counters.charge(Labour::Encode, || {

@@ -1,4 +1,4 @@
-//! Tells the user whose gradients the swarm leaves out for being far larger than the others'.
+//! Tells the user whose gradients the swarm leaves out for being far larger or smaller than the others'.
 
 use std::time::Duration;
 

@@ -244,7 +244,7 @@ pub enum Warning {
         /// If so, they are over the charter's limit.
         are_finite: bool,
     },
-    /// A short while ago its gradient was left out, for being far larger than the other trainers'.
+    /// A short while ago its gradient was left out, for being far larger or smaller than the other trainers'.
     OutlyingGradients,
     /// The same happened to another member.
     MemberLeftOut {
@@ -342,12 +342,12 @@ impl fmt::Display for Warning {
                  loss is a mean and is not scaled",
             ),
             Self::OutlyingGradients => f.write_str(
-                "your samples were left out, as their gradient was far larger than the other trainers': if that goes on, \
+                "your samples were left out, as their gradient was far larger or smaller than the other trainers': if that goes on, \
                  check the graphics card, and that the loss and the data are the run's",
             ),
             Self::MemberLeftOut { name, others } => write!(
                 f,
-                "the samples of {name}{} were left out, as their gradient was far larger than the other trainers': if \
+                "the samples of {name}{} were left out, as their gradient was far larger or smaller than the other trainers': if \
                  that goes on, that machine or its training loop is faulty",
                 if others == 0 { String::new() } else { format!(" and {others} more") },
             ),

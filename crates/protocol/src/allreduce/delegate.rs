@@ -13,6 +13,7 @@ use super::owner::Owner;
 use super::round_leader::Deadline;
 use crate::runtime::context::Context;
 use crate::runtime::report_timer::ReportTimer;
+use crate::types::census::{Census, Standard};
 use crate::types::ids::{PeerKey, Seat};
 use crate::types::layout::Layout;
 use crate::types::norms::MedianNorm;
@@ -25,12 +26,16 @@ use crate::wire::message::{Ask, Brief, Counts, GroupTally, Holding, KeeperReport
 /// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
 pub(crate) const WARM_UP: Duration = ms(4000);
 
+/// A census that has not changed is sent again after this long.
+const CENSUS_REPEAT: Duration = ms(3000);
+
 pub(crate) struct Delegate {
     pub follower: Follower,
     pub owner: Owner,
     /// From the last brief.
     pub ask: Ask,
     pub layout: Option<Layout>,
+    pub standard: Option<Standard>,
     pub median_norm: Option<MedianNorm>,
     pub outliers: Vec<PeerKey>,
     /// The leaders that it has left for not closing the round.
@@ -58,6 +63,8 @@ type Proofs = (Option<Hash>, Option<Hash>, Option<KeeperReport>);
 struct ReportTimers {
     tally: Cadence<Proofs, (Option<Holding>, bool, Option<GroupGist>)>,
     roll: ReportTimer<RollGist>,
+    /// `None` until its members have reported any norm.
+    census: Option<ReportTimer<Census>>,
     receipt: ReportTimer<Option<Hash>>,
 }
 
@@ -68,6 +75,7 @@ impl Delegate {
             owner: Owner::default(),
             ask: Ask::default(),
             layout: None,
+            standard: None,
             median_norm: None,
             outliers: Vec::new(),
             passed_over: Vec::new(),
@@ -145,6 +153,13 @@ impl Delegate {
             cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::Keeping(report));
         }
         let unheard = !self.follower.answered;
+        if let Some(census) =
+            group.map(GroupLeader::census).filter(|_| cx.charter.speaks_3002() && plan.groups.len() > 1)
+            && (self.report_timers.census.is_some() || *census != Census::default())
+            && self.report_timers.census.get_or_insert_default().is_due(cx, CENSUS_REPEAT, census.clone(), unheard)
+        {
+            cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::Census(census.clone()));
+        }
         let group = group.map(|leader| {
             let tally = leader.tally(cx, self.horizon);
             let roll = self.report_timers.roll.is_due(cx, HEARTBEAT - HEARTBEAT / 10, roll_gist(leader), unheard);

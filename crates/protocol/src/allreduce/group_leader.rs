@@ -14,11 +14,12 @@ use super::round_leader::{Dropouts, few_in_group};
 use crate::runtime::context::Context;
 use crate::training::quota;
 use crate::training::quota::Size;
+use crate::types::census::{Census, Standard};
 use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, SampleSet, sum_has_room};
 use crate::types::hubs::MAX_LINKS;
 use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, Samples, Seat};
 use crate::types::layout::Layout;
-use crate::types::norms::MedianNorm;
+use crate::types::norms::{MedianNorm, Norm};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
 use crate::types::progress::{Curve, FIRST_HORIZON, Outlook, Pace};
@@ -77,6 +78,8 @@ pub(crate) struct Word<'a> {
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub next_outlook: Outlook,
+    /// In a swarm of several groups.
+    pub standard: Option<&'a Standard>,
     pub median_norm: Option<MedianNorm>,
     pub last_median_norm: Option<MedianNorm>,
     pub outliers: &'a [PeerKey],
@@ -159,8 +162,8 @@ impl GroupLeader {
             offered.retain(|contribution| {
                 let (id, norm) = (contribution.id(), norms.next().flatten());
                 let is_admitted = self.admit(cx, terms, from, id, contribution);
-                if let Some(norm) = norm.filter(|_| is_admitted) {
-                    self.outliers.enter(id, from.key, norm);
+                if is_admitted {
+                    self.outliers.enter(id, from.key, norm.unwrap_or(Norm::ZERO));
                 }
                 is_admitted && ids.insert(id)
             });
@@ -235,11 +238,7 @@ impl GroupLeader {
             cx.note(Note::Replaced { second_round: false, failing });
         }
         let seated = self.entries.iter().filter(|(_, entry)| entry.seat.is_some());
-        self.outliers.judge(
-            seated.map(|(peer, entry)| (peer.key, entry.check_in.entry.norms.past)),
-            word.median_norm,
-            word.last_median_norm,
-        );
+        self.outliers.judge(cx, seated.map(|(peer, entry)| (peer.key, entry.check_in.entry.norms.past)), word);
         self.reduce(cx, word.ask, word.dropouts.churn);
         self.notify(cx, plan, view, word);
     }
@@ -304,6 +303,8 @@ impl GroupLeader {
             let (peer, contribution) = &self.offers[&id];
             let check_in = self.entries.get(peer).map(|entry| &entry.check_in);
             let place = check_in.and_then(|it| it.entry.offered.iter().position(|offer| offer == contribution));
+            // From half of its contributions on, a peer's pace may give a whole contribution as one batch.
+            let check_in = check_in.filter(|it| 2 * it.entry.offered.len() < MAX_CONTRIBUTIONS);
             let batch = check_in.and_then(|it| it.pace).filter(|_| place == Some(0)).map_or(0, |pace| pace.batch);
             (place, id, contribution.samples(), Samples(batch.into()))
         };
@@ -436,7 +437,11 @@ impl GroupLeader {
                     working,
                     mark: word.mark,
                     copies: word.copies,
-                    screening: self.outliers.median.filter(|_| is_closing).map(|median| Screening { median, outliers }),
+                    screening: self
+                        .outliers
+                        .median()
+                        .filter(|_| is_closing)
+                        .map(|median| Screening { median, outliers }),
                     newcomers,
                 };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
@@ -533,6 +538,10 @@ impl GroupLeader {
             links: Vec::new(),
             receipt: None,
         }
+    }
+
+    pub fn census(&self) -> &Census {
+        &self.outliers.census
     }
 
     pub fn receipt(&self) -> Option<&Receipt> {

@@ -137,7 +137,8 @@ pub(crate) fn needs_new_infos(cx: &Context, leader: &RoundLeader, plan: &Plan, u
     };
     leader.age(cx) >= gap
         && is_time_for_upkeep(cx, leader, plan, upload)
-        && (leader.register.present().any(|info| is_guest(info) || has_lapsed(info))
+        // A member that has left the round and come back is in the roster, but may not take its seat again.
+        && (leader.register.guests() > 0 || leader.register.present().any(|info| is_guest(info) || has_lapsed(info))
             || leader.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
 }
 

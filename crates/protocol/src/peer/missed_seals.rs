@@ -71,6 +71,7 @@ impl Peer {
             Ok(seal) => {
                 if self.replica.chain.prepend(seal, self.cx.charter.staleness) {
                     self.missed_seals.donor = Some(from.into());
+                    self.training.settle(&self.cx, &self.replica.chain);
                     self.cx.wake_soon();
                 }
             }

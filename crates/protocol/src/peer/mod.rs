@@ -46,8 +46,10 @@ use crate::training::formats::{self, Situation};
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
 use crate::types::ids::{Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
+use crate::types::norm_memory::NormMemory;
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
+use crate::types::progress::Outlook;
 use crate::types::roster::{PeerInfo, Started};
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
@@ -174,6 +176,12 @@ impl Peer {
             replica,
             cx,
         }
+    }
+
+    /// Gives a peer that has just started what it last asked to [remember](Action::RememberNorms).
+    pub fn with_norms(mut self, stored: NormMemory) -> Self {
+        self.training.own_norms.recall(stored);
+        self
     }
 
     /// Takes in an event.
@@ -591,12 +599,21 @@ impl Peer {
         Some(())
     }
 
+    /// Whether it has nothing to send or fetch, and its round cannot close until there are more samples.
+    fn awaits_samples(&self) -> bool {
+        let is_open = |round: &Round| !matches!(round.outlook(self.cx.now), Outlook::Closing | Outlook::Drafted);
+        self.round.as_ref().is_some_and(is_open) && !self.is_doing(Activity::Contributing) && !self.is_fetching_update()
+    }
+
+    fn is_fetching_update(&self) -> bool {
+        self.replica.tip().update_root().is_some_and(|root| self.exchange.is_partial(root))
+    }
+
     #[inline(always)]
     fn is_doing(&self, activity: Activity) -> bool {
         let in_round = self.round.as_ref().is_some_and(|round| round.is_doing(&self.cx, &self.exchange, activity));
-        let spreading = || self.replica.tip().update_root().is_some_and(|root| self.exchange.is_partial(root));
         match activity {
-            Activity::Averaging => in_round || spreading() && self.replica.is_ready(),
+            Activity::Averaging => in_round || self.is_fetching_update() && self.replica.is_ready(),
             Activity::Applying => self.replica.is_stepping(),
             Activity::Serving => self.exchange.is_serving_state(&self.cx),
             Activity::CatchingUp => !self.replica.is_ready(),

@@ -55,7 +55,7 @@ pub struct Snapshot {
     pub outliers: (Epoch, Vec<PeerKey>),
     /// The median trainer's usual norm of its mean gradient, as last heard at an epoch's close.
     pub gradient_norm: Option<f32>,
-    /// What it is in the middle of.
+    /// What it is in the middle of. It is not averaging while its round only waits for more samples.
     pub doing: Vec<Activity>,
     /// What is left for it to do, once the run is over.
     pub finish: Option<super::Finish>,
@@ -170,6 +170,7 @@ impl Peer {
                 .into_iter()
                 .zip(self.doing)
                 .filter_map(|(activity, on)| on.then_some(activity))
+                .filter(|&activity| activity != Activity::Averaging || !self.awaits_samples())
                 .collect(),
             finish: self.finishing.finish,
             leaving: self.life != Life::Running,

@@ -187,7 +187,7 @@ impl Peer {
             round.conclude(&mut self.cx, ready);
             self.outliers = (next.epoch, round.outliers().to_vec());
             if let Some(median) = round.past.median_norm {
-                self.training.on_screened(&self.cx, median);
+                self.training.on_screened(&mut self.cx, median);
             }
         }
         Ok(true)
@@ -199,7 +199,7 @@ impl Peer {
         self.uplink.left_out =
             left.as_ref().is_some_and(|round| round.seat.is_some()) && self.training.offers().is_empty();
         self.follow_course();
-        self.training.follow(&mut self.cx, &tip);
+        self.training.follow(&mut self.cx, &self.replica.chain);
         self.keeper.follow(self.cx.me.id.key, &self.replica.chain);
         if let Some((plan, age)) = plan {
             let (id, fresh) = (plan.id, !self.desk.entered.contains(&plan.id));

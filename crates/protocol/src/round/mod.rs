@@ -292,6 +292,7 @@ impl Round {
             swarm_layout: delegate.layout.as_ref(),
             outlook,
             next_outlook: delegate.follower.next_outlook.at(cx.now),
+            standard: delegate.standard.as_ref(),
             median_norm: delegate.median_norm,
             last_median_norm: self.past.median_norm,
             outliers: &delegate.outliers,

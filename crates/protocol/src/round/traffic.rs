@@ -4,6 +4,7 @@ use super::Round;
 use crate::allreduce::round_leader::{Draft, Dropouts};
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
+use crate::types::census::Standard;
 use crate::types::ids::{PeerId, Seat};
 use crate::types::layout::Layout;
 use crate::types::payload::Payload;
@@ -18,7 +19,7 @@ use crate::wire::note::Refusal;
 impl Round {
     pub fn on_message(&mut self, cx: &mut Context, from: PeerId, message: RoundMessage) {
         // A check-in can arrive before this peer's first tick in the round.
-        if matches!(message, RoundMessage::CheckIn(_) | RoundMessage::Tally(_)) {
+        if matches!(message, RoundMessage::CheckIn(_) | RoundMessage::Tally(_) | RoundMessage::Census(_)) {
             self.cast(cx);
         }
         let (plan, signer, chunks) = (&*self.plan, cx.signer.clone(), cx.charter.model.gradient_chunks());
@@ -100,6 +101,16 @@ impl Round {
                     delegate.on_norm(set, norm);
                 }
             }
+            RoundMessage::Census(census) => {
+                if let Some(leader) = self.round_leader.as_mut().filter(|_| plan.seat_of(from).is_some()) {
+                    leader.on_census(cx, from, census);
+                }
+            }
+            RoundMessage::Standard(standard) if standard.iter().all(Standard::is_well_formed) => {
+                if let Some(delegate) = self.delegate.as_mut().filter(|it| it.follower.leader(plan).id == from) {
+                    delegate.standard = standard;
+                }
+            }
             RoundMessage::Redirect(key, view) => self.on_redirect(cx, from, key, view),
             RoundMessage::Paxos(message) => {
                 if let Some(decider) = &mut self.decider {
@@ -111,6 +122,7 @@ impl Round {
             | RoundMessage::Draft(_)
             | RoundMessage::Rehearsed(..)
             | RoundMessage::Keeping(_)
+            | RoundMessage::Standard(_)
             | RoundMessage::Norm(..) => cx.refuse(Some(from), Refusal::Malformed),
         }
     }

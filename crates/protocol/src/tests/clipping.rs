@@ -25,7 +25,12 @@ fn measured_over_true(charter: &Charter, gradients: &[Chunk]) -> f32 {
     let (model, shard) = (&charter.model, &charter.shards()[0]);
     let format = charter.upload_formats().next();
     let encode = |(first_sample, gradient)| {
-        Encoding { epoch: Epoch(1), first_sample, format }.encode(charter.codec, 0, gradient, &model.row_starts(0))
+        Encoding { epoch: Epoch(1), first_sample, format, rotates_apart: charter.notes_noise() }.encode(
+            charter.codec,
+            0,
+            gradient,
+            &model.row_starts(0),
+        )
     };
     let parts = Vec::from_iter((0..).zip(gradients).map(encode));
     let sums = Vec::from_iter(parts.chunks(2).map(|group| charter.sum(0, group, None, Stage::GroupSum)));
@@ -36,11 +41,11 @@ fn measured_over_true(charter: &Charter, gradients: &[Chunk]) -> f32 {
 
 #[test]
 fn the_codecs_noise_is_no_part_of_the_norm_that_is_clipped() {
-    for (trainers, stride) in [(1, 1), (2, 1), (5, 1), (2, 3)] {
-        let gradients = Vec::from_iter((1..=trainers).map(|trainer| gradient(trainer, stride)));
-        for codec in ["factored", "factored-1of64", "fitted-2bit", "fitted-1of8", "rot2-4", "rot4-4", "int8"] {
+    for (trainers, stride) in [(&[1][..], 1), (&[1, 2], 1), (&[1, 1], 1), (&[1, 2, 3, 4, 5], 1), (&[1, 2], 3)] {
+        let gradients = Vec::from_iter(trainers.iter().map(|&trainer| gradient(trainer, stride)));
+        for codec in ["factored", "factored-1of64", "fitted-2bit", "fitted-1of8", "rot1-1", "rot4-4", "int8"] {
             let ratio = measured_over_true(&charter(codec), &gradients);
-            assert!((ratio - 1.0).abs() < 0.03, "{codec}, {trainers} trainers, stride {stride}: {ratio}");
+            assert!((ratio - 1.0).abs() < 0.03, "{codec}, trainers {trainers:?}, stride {stride}: {ratio}");
         }
     }
 }

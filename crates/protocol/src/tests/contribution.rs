@@ -99,6 +99,17 @@ fn batches_that_are_each_at_the_limit_are_within_it_when_piled_up() {
 }
 
 #[test]
+fn the_largest_batch_that_a_loop_may_give_can_be_at_the_limit() {
+    for (target, batch) in [(16, 1024), (1000, 4000)] {
+        let charter = Charter { target: Samples(target), ..Charter::clone(&crate::fixtures::CHARTER) };
+        let samples = target - 1 + batch;
+        let limit = charter.limit_for(Samples(samples).into());
+        assert!(charter.gradient_limit * samples as f32 <= limit);
+        assert!(charter.limit_for(Samples(100 * samples).into()) < 1.01 * limit);
+    }
+}
+
+#[test]
 fn one_peers_contributions_hold_all_the_gaps_that_it_may_leave_and_fit_a_message() {
     let widest = of((0..MAX_SPANS as u64).map(|at| u64::MAX - 2 * at - 1..u64::MAX - 2 * at));
     assert!(postcard::to_stdvec(&vec![widest; MAX_CONTRIBUTIONS]).unwrap().len() + (2 << 20) < MAX_MESSAGE_BYTES);

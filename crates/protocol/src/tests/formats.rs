@@ -119,7 +119,7 @@ fn the_mean_weighs_each_contribution_by_its_weight_over_one_plus_its_variance() 
     for (codec, tolerance) in [(Codec::FITTED, 0.01), (Codec::F32, 1e-6)] {
         let parts = made.each_ref().map(|(made, gradient)| {
             let sum = Chunk::from_values(vec![gradient * made.samples().0 as f32; 2560]);
-            made.encoding().encode(codec, 0, &sum, &[])
+            made.encoding(&crate::fixtures::CHARTER).encode(codec, 0, &sum, &[])
         });
         let mean = Coded::total(&parts, Some(divisor)).values().iter().map(|&it| f64::from(it)).sum::<f64>() / 2560.0;
         assert!((mean / expected - 1.0).abs() < tolerance, "{codec}: {mean} against {expected}");
@@ -131,8 +131,12 @@ fn a_gradient_at_the_limit_is_sound_in_every_format() {
     let charter = charter(100_000);
     for format in charter.upload_formats() {
         let made = Contribution { format: Some(format), ..contribution(0..1, Epoch(1), Default::default()) };
-        let part =
-            made.encoding().encode(charter.codec, 0, &Chunk::from_values(vec![charter.gradient_limit; 1 << 20]), &[]);
+        let part = made.encoding(&charter).encode(
+            charter.codec,
+            0,
+            &Chunk::from_values(vec![charter.gradient_limit; 1 << 20]),
+            &[],
+        );
         assert!(part.peak() <= charter.peak_limit(Stage::Contribution, made.counted()), "{format}");
     }
 }

@@ -17,4 +17,5 @@ mod plan;
 mod progress;
 mod roster;
 mod seal;
+mod training;
 mod weight;

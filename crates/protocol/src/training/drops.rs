@@ -4,9 +4,16 @@ use std::ops::{Add, Index};
 
 use serde::{Deserialize, Serialize};
 
+use crate::types::branch::Rank;
+use crate::types::chain::Chain;
 use crate::types::contribution::{Contribution, Unsound};
 use crate::types::ids::{Epoch, PeerKey};
 use crate::types::seal::{Seal, Update};
+
+/// For so many epochs a peer waits for the seals that it has jumped over.
+const FETCHING_EPOCHS: u64 = 3;
+/// Of a longer branch that is abandoned, only the batches of the last so many seals are counted.
+const MAX_SEALED: usize = 4096;
 
 /// Why a batch went into no epoch. A trainer finds most of these itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,38 +98,99 @@ impl Add for Drops {
     }
 }
 
-/// The batches that wait for their epochs' seals, each as its tag and one of its sample ids.
+/// The batches that wait for their epochs' seals.
 #[derive(Default)]
-pub(crate) struct Unsealed(Vec<(Epoch, u64)>);
+pub(crate) struct Unsealed {
+    waiting: Vec<Waiting>,
+    /// The last epoch that it has heard begin to close.
+    closing: Epoch,
+    /// The seals that are not yet final, with how many of its batches each has.
+    sealed: Vec<(Rank, usize)>,
+}
+
+struct Waiting {
+    tag: Epoch,
+    /// One of its sample ids.
+    sample: u64,
+    is_offered: bool,
+    /// Whether it had been offered when its epoch began to close.
+    was_in_time: bool,
+    /// The epoch to which this peer has jumped without the seal of `tag`.
+    jumped_to: Option<Epoch>,
+}
+
+impl Waiting {
+    fn is_in(&self, contribution: &Contribution) -> bool {
+        contribution.epoch == self.tag && has_sample(contribution, self.sample)
+    }
+}
 
 impl Unsealed {
     pub fn push(&mut self, tag: Epoch, sample: u64) {
-        self.0.push((tag, sample));
+        self.waiting.push(Waiting { tag, sample, is_offered: false, was_in_time: false, jumped_to: None });
+    }
+
+    pub fn on_offered(&mut self, offer: &Contribution) {
+        self.waiting.iter_mut().for_each(|batch| batch.is_offered |= batch.is_in(offer));
+    }
+
+    pub fn on_closing(&mut self, epoch: Epoch) {
+        if std::mem::replace(&mut self.closing, epoch) != epoch {
+            self.waiting
+                .iter_mut()
+                .filter(|batch| batch.tag == epoch)
+                .for_each(|batch| batch.was_in_time = batch.is_offered);
+        }
     }
 
     /// Forgets the batches that the trainer has taken out of a contribution, and so has counted itself.
     pub fn forget_left_out(&mut self, cut: &Contribution, revised: &Contribution) {
-        self.0.retain(|&(tag, sample)| tag != cut.epoch || !has_sample(cut, sample) || has_sample(revised, sample));
+        self.waiting.retain(|batch| !batch.is_in(cut) || batch.is_in(revised));
     }
 
-    /// Forgets the batches that can no longer count once peer `me` is at `tip`, and counts those that did not.
+    /// Counts the batches of a sum that will not be offered.
+    pub fn give_up(&mut self, sum: &Contribution, reason: DropReason, drops: &mut Drops) {
+        self.waiting.extract_if(.., |batch| batch.is_in(sum)).for_each(|_| drops.count(reason));
+    }
+
+    /// Forgets the batches that can no longer count once peer `me` is at the chain's tip, and counts those that did not.
+    /// Those of a sum that is being gathered `aside` are left for later, since the trainer may yet count some itself.
     ///
-    /// Of an epoch that it has jumped over it cannot know that, so it takes its `offers` to have counted.
-    pub fn settle<'a>(
-        &mut self,
-        tip: &'a Seal,
-        me: PeerKey,
-        offers: impl Iterator<Item = &'a Contribution>,
-        drops: &mut Drops,
-    ) {
-        let sealed = tip.update.iter().flat_map(Update::contributions).filter(|one| one.contributor == me);
-        let counted: Vec<_> = sealed.chain(offers.filter(|offer| offer.epoch < tip.epoch)).collect();
-        let open = tip.epoch.next()..=tip.epoch.next().next();
-        for (tag, sample) in self.0.extract_if(.., |(tag, _)| !open.contains(tag)) {
-            if !counted.iter().any(|one| one.epoch == tag && has_sample(one, sample)) {
-                drops.count(DropReason::MissedEpoch);
-            }
+    /// An offer to an epoch that it has jumped over waits for that seal. After a long absence nobody may have the seal.
+    /// The offer is then taken to have counted only if the peer heard the epoch begin to close.
+    pub fn settle(&mut self, chain: &Chain, me: PeerKey, aside: Option<&Contribution>, drops: &mut Drops) {
+        let tip = chain.tip().epoch;
+        let open = tip.next()..=tip.next().next();
+        let is_due = |batch: &mut Waiting| {
+            let is_unknown = batch.is_offered && batch.tag < chain.first().epoch;
+            let awaits_seal = is_unknown && tip.0.abs_diff(batch.jumped_to.get_or_insert(tip).0) < FETCHING_EPOCHS;
+            !(open.contains(&batch.tag) || aside.is_some_and(|sum| batch.is_in(sum)) || awaits_seal)
+        };
+        for batches in Vec::from_iter(self.waiting.extract_if(.., is_due)).chunk_by(|one, other| one.tag == other.tag) {
+            let seal = chain.at(batches[0].tag);
+            let all = seal.into_iter().flat_map(|seal| &seal.update).flat_map(Update::contributions);
+            let own = Vec::from_iter(all.filter(|one| one.contributor == me));
+            let has_counted = |batch: &&Waiting| {
+                own.iter().any(|one| batch.is_in(one)) || batch.was_in_time && batch.tag < chain.first().epoch
+            };
+            let counted = batches.iter().filter(has_counted).count();
+            (counted..batches.len()).for_each(|_| drops.count(DropReason::MissedEpoch));
+            self.sealed.extend(seal.filter(|_| counted > 0).map(|seal| (seal.rank(), counted)));
         }
+        self.count_abandoned(chain.tip(), drops);
+    }
+
+    /// Counts the batches that were sealed on a branch which it has left, unless the organiser has undone that.
+    fn count_abandoned(&mut self, tip: &Seal, drops: &mut Drops) {
+        self.sealed.retain(|&(seal, batches)| {
+            let is_left =
+                seal.closed > tip.closed || tip.lineage.branch_of(seal.closed).is_some_and(|it| it != seal.branch);
+            if is_left && seal.rollback == tip.rank().rollback {
+                (0..batches).for_each(|_| drops.count(DropReason::MissedEpoch));
+            }
+            !is_left && seal.closed > tip.floor.closed
+        });
+        self.sealed.drain(..self.sealed.len().saturating_sub(MAX_SEALED));
     }
 }
 

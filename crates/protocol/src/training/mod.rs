@@ -9,6 +9,7 @@ pub(crate) mod drops;
 pub(crate) mod fingerprints;
 pub(crate) mod formats;
 mod open_times;
+mod own_norms;
 pub(crate) mod quota;
 pub(crate) mod rows;
 
@@ -22,12 +23,14 @@ use self::drops::{DropReason, Drops, Unsealed};
 use self::fingerprints::{Fingerprints, Ids};
 use self::formats::is_in_reach;
 use self::open_times::OpenTimes;
+use self::own_norms::OwnNorms;
 use self::quota::{Shares, limit, quota};
 use crate::runtime::context::Context;
-use crate::types::charter::Staleness;
+use crate::types::chain::Chain;
+use crate::types::charter::{Charter, Staleness};
 use crate::types::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
 use crate::types::ids::{Epoch, Samples};
-use crate::types::norms::{DEFAULT_FACTOR, MedianNorm, Norm, NormReport, PastNorms, RecentNorms, SpikeFinder};
+use crate::types::norms::{MedianNorm, Norm, NormReport};
 use crate::types::payload::Payload;
 use crate::types::progress::{Outlook, Pace};
 use crate::types::seal::Seal;
@@ -59,6 +62,9 @@ const FORECAST_PATIENCE: Duration = SILENCE.saturating_mul(4);
 /// A further contribution is cut no earlier than this before the last has left.
 const CUT_AHEAD: Duration = ms(500);
 
+/// With so many contributions to the next epoch on the disk, a trainer works ahead no further. Each costs an upload.
+const MAX_KEPT_AHEAD: usize = 2;
+
 /// What the trainer may do now.
 pub(crate) struct Task<'a> {
     /// The newest state that this peer has announced.
@@ -87,6 +93,28 @@ pub(crate) struct Offer {
     pub contribution: Contribution,
     pub chunks: Vec<Payload>,
     norm: Option<Norm>,
+}
+
+impl Offer {
+    fn new(contribution: Contribution, chunks: &[Payload], norm: Option<Norm>) -> Self {
+        Self { id: contribution.id(), digest: contribution.digest(), contribution, chunks: chunks.to_vec(), norm }
+    }
+
+    /// Whether its chunks have the formats and the lengths that the charter asks for.
+    fn fits(&self, charter: &Charter) -> bool {
+        let fits = |(index, chunk)| charter.fits_input(Stage::Contribution, self.contribution.format, index, chunk);
+        self.chunks.len() == charter.model.gradient_chunks() as usize && (0..).zip(&self.chunks).all(fits)
+    }
+
+    fn is_finite(&self) -> bool {
+        self.chunks.iter().all(|chunk| chunk.peak().is_finite())
+    }
+}
+
+/// Whether a sum can count in `epoch`, whose gradients may be computed on `bases`, or in the next. A view change on the
+/// same tip does not spoil what was computed ahead.
+fn can_count(sum: &Contribution, epoch: Epoch, bases: &[Hash]) -> bool {
+    sum.check(epoch, bases).is_ok() || sum.check(epoch.next(), &bases[..1]).is_ok()
 }
 
 struct Batch {
@@ -134,8 +162,12 @@ pub(crate) struct Training {
     gathering: Option<(JobId, Contribution)>,
     /// The norm of what is being gathered, once that is known.
     measured: Option<Norm>,
-    recent_norms: RecentNorms,
-    spike_finder: SpikeFinder,
+    /// A sum that is gathered though it is not for this epoch: for its norm, or to be kept `ahead`. The trainer gathers one
+    /// sum at a time.
+    aside: Option<(JobId, Contribution)>,
+    /// Contributions that were computed ahead, and had to make room beside a large state. They wait on the disk.
+    ahead: Vec<Offer>,
+    pub own_norms: OwnNorms,
     cut_at: Time,
     offers: Vec<Offer>,
     /// That of the offers. Two branches can be at one epoch and one state, and have different amendments.
@@ -168,8 +200,9 @@ impl Training {
             accumulator_count: 0,
             gathering: None,
             measured: None,
-            recent_norms: RecentNorms::default(),
-            spike_finder: SpikeFinder::default(),
+            aside: None,
+            ahead: Vec::new(),
+            own_norms: OwnNorms::default(),
             cut_at: cx.now,
             offers: Vec::new(),
             codec: cx.charter.codec,
@@ -182,8 +215,9 @@ impl Training {
         }
     }
 
-    /// Turns to the epoch after `tip`, and drops whatever can no longer count.
-    pub fn follow(&mut self, cx: &mut Context, tip: &Seal) {
+    /// Turns to the epoch after the chain's tip, and drops whatever can no longer count.
+    pub fn follow(&mut self, cx: &mut Context, chain: &Chain) {
+        let tip = chain.tip();
         let own = self
             .offers
             .iter()
@@ -197,21 +231,47 @@ impl Training {
             self.open_times.open(cx.now);
         }
         self.forecast_at = cx.now;
-        let offers = self.offers.iter().map(|offer| &offer.contribution);
-        self.unsealed.settle(tip, cx.me.id.key, offers, &mut self.batches_dropped);
         (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
         self.fingerprints.begin(self.epoch);
         self.fingerprints.target = cx.charter.target;
         if std::mem::replace(&mut self.codec, cx.charter.codec) != self.codec {
-            (self.offers, self.gathering) = (Vec::new(), None);
+            (self.offers, self.aside) = (Vec::new(), self.aside.take().or(self.gathering.take()));
         }
         self.offers.retain(|offer| offer.contribution.check(self.epoch, &self.bases).is_ok());
-        // A view change on the same tip does not spoil what was computed ahead, for the epoch after this one.
-        let ahead = |accumulator: &Contribution| accumulator.check(self.epoch.next(), &self.bases[..1]).is_ok();
-        let spent = self.accumulators.extract_if(.., |(_, accumulator)| {
-            accumulator.check(self.epoch, &self.bases).is_err() && !ahead(accumulator)
-        });
-        spent.for_each(|(accumulator, _)| cx.act(Action::Discard(accumulator)));
+        self.ahead.retain(|offer| can_count(&offer.contribution, self.epoch, &self.bases));
+        let spent = self.accumulators.extract_if(.., |(_, sum)| !can_count(sum, self.epoch, &self.bases));
+        for (accumulator, sum) in Vec::from_iter(spent) {
+            self.give_up(cx, accumulator, sum);
+        }
+        self.settle(cx, chain);
+    }
+
+    /// Counts the batches that the chain shows to be in no epoch.
+    pub fn settle(&mut self, cx: &Context, chain: &Chain) {
+        let aside = self.aside.as_ref().map(|(_, sum)| sum);
+        self.unsealed.settle(chain, cx.me.id.key, aside, &mut self.batches_dropped);
+    }
+
+    fn gather(&mut self, cx: &mut Context, accumulator: AccumulatorId, sum: Contribution) -> (JobId, Contribution) {
+        self.cut_at = cx.now;
+        (cx.run(Work::Gather { accumulator, contribution: sum.clone(), charter: cx.charter.clone() }), sum)
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.gathering.is_some() || self.aside.is_some()
+    }
+
+    fn may_probe(&self, cx: &Context) -> bool {
+        let has_room = !cx.one_state || self.accumulators.is_empty();
+        has_room && !self.is_gathering() && self.own_norms.wants_probe(self.epoch)
+    }
+
+    /// Ends an accumulator that can no longer count.
+    fn give_up(&mut self, cx: &mut Context, accumulator: AccumulatorId, sum: Contribution) {
+        if !self.may_probe(cx) {
+            return cx.act(Action::Discard(accumulator));
+        }
+        self.aside = Some(self.gather(cx, accumulator, sum));
     }
 
     /// The part of the target that this peer was last dealt.
@@ -248,7 +308,9 @@ impl Training {
     fn has_quota(&self, cx: &Context, task: &Task, epoch: Epoch) -> bool {
         let (target, accumulated) = (cx.charter.target, self.accumulated(epoch));
         if epoch != self.epoch {
-            return accumulated >= limit(target, self.shares.next_epoch);
+            let kept = self.ahead.iter().map(|offer| &offer.contribution).chain(self.aside.iter().map(|(_, sum)| sum));
+            let kept: Samples = kept.filter(|sum| sum.epoch == epoch).map(Contribution::samples).sum();
+            return accumulated + kept >= limit(target, self.shares.next_epoch) || self.ahead.len() >= MAX_KEPT_AHEAD;
         }
         // A peer stops only if a forecast could ask it to go on, and if it has a further contribution left for that.
         let may_stop = cx.since(self.forecast_at) < FORECAST_PATIENCE && self.offers.len() + 1 < MAX_CONTRIBUTIONS;
@@ -297,8 +359,14 @@ impl Training {
         self.rhythm = Some((samples, self.rhythm.map_or(took, |(_, period)| (period + took) / 2)));
         let current = batch.epoch == self.epoch && self.bases.contains(&batch.state);
         let early = batch.epoch == self.epoch.next() && self.bases.first() == Some(&batch.state);
+        let computed = renamed.as_ref().unwrap_or(computed);
         if current || early {
-            self.accumulate(cx, &batch, renamed.as_ref().unwrap_or(computed));
+            self.accumulate(cx, &batch, computed);
+        } else if batch.epoch < self.epoch && self.may_probe(cx) {
+            self.accumulate(cx, &batch, computed);
+            if let Some((accumulator, sum)) = self.accumulators.pop_if(|(_, sum)| sum.epoch == batch.epoch) {
+                self.give_up(cx, accumulator, sum);
+            }
         } else {
             self.batches_dropped.count(DropReason::MissedEpoch);
         }
@@ -367,7 +435,7 @@ impl Training {
 
     /// How the next contribution is coming along, if there will be one.
     pub fn pace(&self, cx: &Context, upload: Duration) -> Option<Pace> {
-        if self.gathering.is_some() && cx.since(self.cut_at) > work_patience(cx.charter.gradient_bytes()) {
+        if self.is_gathering() && cx.since(self.cut_at) > work_patience(cx.charter.gradient_bytes()) {
             return None;
         }
         let streaks =
@@ -409,6 +477,15 @@ impl Training {
         }
         if matches!(task.outlook, Outlook::Closing | Outlook::Drafted) {
             self.open_times.close(cx.now + task.head_start);
+            self.unsealed.on_closing(self.epoch);
+        }
+        if task.may_offer && !self.is_gathering() {
+            for offer in Vec::from_iter(self.ahead.extract_if(.., |offer| offer.contribution.epoch == self.epoch)) {
+                // An amendment may have changed the codec meanwhile.
+                if offer.fits(&cx.charter) && self.offers.len() < MAX_CONTRIBUTIONS {
+                    self.offer(cx, offer);
+                }
+            }
         }
         let has_cut = self.has_cut();
         let (invited, in_reach, last_call) = match task.outlook {
@@ -430,22 +507,27 @@ impl Training {
         let due = invited && in_reach && last_call && accumulated >= self.least_samples(cx)
             || open && self.is_full(cx, self.epoch)
             || task.outlook == Outlook::Unknown && completes_target;
-        let able = task.may_offer && self.gathering.is_none() && self.offers.len() < MAX_CONTRIBUTIONS;
+        let able = task.may_offer && !self.is_gathering() && self.offers.len() < MAX_CONTRIBUTIONS;
         // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
         let cuts = due && able && task.backlog < CUT_AHEAD && accumulated > Samples(0);
         if cuts && let Some(at) = self.accumulators.iter().position(|(_, accumulator)| accumulator.epoch == self.epoch)
         {
             let (accumulator, contribution) = self.accumulators.remove(at);
-            let contribution = Contribution { format: task.format, ..contribution };
-            self.cut_at = cx.now;
-            let work = Work::Gather { accumulator, contribution: contribution.clone(), charter: cx.charter.clone() };
-            self.gathering = Some((cx.run(work), contribution));
+            self.gathering = Some(self.gather(cx, accumulator, Contribution { format: task.format, ..contribution }));
         }
         // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has
         // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
         let short = self.cut_samples() < cx.charter.target;
         let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
+        // A round that has just begun again has no forecast either, and most often needs no top-up.
+        let awaits_forecast = task.outlook == Outlook::Unknown && cx.since(self.forecast_at) < FORECAST_PATIENCE;
+        let wanted = wanted && !(awaits_forecast && self.in_the_way(cx).is_some());
         self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
+    }
+
+    /// The place of the next epoch's accumulator, if there is no room beside it for this epoch's.
+    fn in_the_way(&self, cx: &Context) -> Option<usize> {
+        self.accumulators.iter().position(|(_, sum)| cx.one_state && sum.epoch > self.epoch)
     }
 
     /// Whether a batch that begins now would miss this epoch, as that of a machine which does one an epoch often would.
@@ -466,6 +548,13 @@ impl Training {
             _ => return,
         };
         if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) {
+            if let Some(at) = self.in_the_way(cx).filter(|_| epoch == self.epoch) {
+                if self.is_gathering() {
+                    return;
+                }
+                let (accumulator, sum) = self.accumulators.remove(at);
+                self.aside = Some(self.gather(cx, accumulator, Contribution { format: task.format, ..sum }));
+            }
             self.running = Some(Batch { epoch, state: root, began: cx.now });
             cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });
         }
@@ -477,52 +566,61 @@ impl Training {
             Some((_, period)) => self.spent_on_next(cx) < OVERDUE_TIME.max(period * OVERDUE_PERIODS),
             None => cx.since(self.cut_at) < OVERDUE_TIME,
         };
-        let usual = self.recent_norms.usual().filter(|_| is_at_work);
-        NormReport {
-            offered: self.offers.iter().map(|offer| offer.norm).collect(),
-            last: self.recent_norms.last(),
-            past: match cx.charter.speaks_3001() && self.recent_norms.last().is_some() {
-                true => PastNorms::WithSpikes(usual, self.spike_finder.spikes()),
-                false => usual.map_or(PastNorms::Unknown, PastNorms::Usual),
-            },
-        }
+        self.own_norms.report(cx, self.offers.iter().map(|offer| offer.norm).collect(), is_at_work)
     }
 
     /// The epoch of its offers has closed, and they were held to this `median`.
-    pub fn on_screened(&mut self, cx: &Context, median: MedianNorm) {
-        let factor = cx.charter.clauses.outlier_factor.unwrap_or(DEFAULT_FACTOR);
-        let mut norms = self.offers.iter().filter_map(|offer| offer.norm).peekable();
-        if norms.peek().is_some() {
-            self.spike_finder.on_epoch(norms.filter(|&norm| median.rejects(norm, factor)));
-        }
+    pub fn on_screened(&mut self, cx: &mut Context, median: MedianNorm) {
+        let offered = Vec::from_iter(self.offers.iter().filter_map(|offer| offer.norm));
+        self.own_norms.on_screened(cx, self.epoch, &offered, median);
     }
 
     pub fn on_revised(&mut self, job: JobId, revised: Contribution) {
-        let Some((_, cut)) = self.gathering.as_mut().filter(|(ours, _)| *ours == job) else { return };
+        let Some((_, cut)) = self.gathering.as_mut().or(self.aside.as_mut()).filter(|(ours, _)| *ours == job) else {
+            return;
+        };
         self.unsealed.forget_left_out(cut, &revised);
         *cut = revised;
     }
 
     pub fn on_measured(&mut self, job: JobId, length: f32) {
-        if let Some((_, contribution)) = self.gathering.as_ref().filter(|(ours, _)| *ours == job) {
+        if let Some((_, contribution)) =
+            self.gathering.as_ref().or(self.aside.as_ref()).filter(|(ours, _)| *ours == job)
+        {
             self.measured = Norm::of(length, contribution.weight().get() as f32);
         }
     }
 
-    /// Takes a job's result if the job is a gathering. An unsound gradient ends here, and never leaves this peer.
+    /// Takes a job's result if the job is a gathering.
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, output: Option<&[Payload]>) {
-        let Some((_, contribution)) = self.gathering.take_if(|(ours, _)| *ours == job) else { return };
+        let is_ours = |(ours, _): &mut (JobId, Contribution)| *ours == job;
+        let (aside, cut) = (self.aside.take_if(is_ours), self.gathering.take_if(is_ours));
+        let is_aside = aside.is_some();
+        let Some((_, sum)) = aside.or(cut) else { return };
         let norm = self.measured.take();
-        let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
-        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.counted()));
-        let sound = |(index, chunk): (u32, &Payload)| {
-            cx.charter.fits_input(Stage::Contribution, contribution.format, index, chunk) && chunk.peak() <= limit
-        };
+        let Some(offer) = output.map(|chunks| Offer::new(sum, chunks, norm)) else { return };
+        if !can_count(&offer.contribution, self.epoch, &self.bases) {
+            if offer.is_finite() {
+                self.own_norms.on_measured(cx, self.epoch, norm, offer.contribution.samples());
+            }
+            self.unsealed.give_up(&offer.contribution, DropReason::MissedEpoch, &mut self.batches_dropped);
+        } else if is_aside || offer.contribution.epoch != self.epoch {
+            cx.act(Action::Shelve(offer.chunks.clone()));
+            self.ahead.push(offer);
+        } else {
+            self.offer(cx, offer);
+        }
+    }
+
+    /// An unsound gradient ends here, and never leaves this peer.
+    fn offer(&mut self, cx: &mut Context, offer: Offer) {
+        let contribution = &offer.contribution;
+        let limit = cx.charter.peak_limit(Stage::Contribution, contribution.counted());
         let before = self.unsound_contributions.take();
-        if chunks.len() != model.gradient_chunks() as usize || !(0..).zip(chunks).all(sound) {
-            let is_finite = chunks.iter().all(|chunk| chunk.peak().is_finite());
-            let unsound = if is_finite { Unsound::TooLarge } else { Unsound::NotFinite };
+        if !offer.fits(&cx.charter) || !offer.chunks.iter().all(|chunk| chunk.peak() <= limit) {
+            let unsound = if offer.is_finite() { Unsound::TooLarge } else { Unsound::NotFinite };
             self.unsound_contributions = Some(Streak::after(before, unsound, cx.now));
+            self.unsealed.give_up(contribution, unsound.into(), &mut self.batches_dropped);
             return cx.refuse(None, Refusal::UnsoundGradient);
         }
         cx.note(Note::Offered(contribution.clone()));
@@ -530,10 +628,8 @@ impl Training {
         if let Some(before) = self.offers.last().filter(|_| cx.one_state) {
             cx.act(Action::Shelve(before.chunks.clone()));
         }
-        if let Some(norm) = norm {
-            self.recent_norms.push(norm, contribution.samples());
-        }
-        let (id, digest) = (contribution.id(), contribution.digest());
-        self.offers.push(Offer { id, digest, contribution, chunks: chunks.to_vec(), norm });
+        self.own_norms.on_measured(cx, self.epoch, offer.norm, contribution.samples());
+        self.unsealed.on_offered(contribution);
+        self.offers.push(offer);
     }
 }

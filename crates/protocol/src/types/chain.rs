@@ -4,6 +4,7 @@ use swarmstep_tensor::Hash;
 
 use super::branch::Rank;
 use super::charter::Staleness;
+use super::ids::Epoch;
 use super::plan::Plan;
 use super::seal::{Seal, SealError, Update};
 
@@ -37,6 +38,11 @@ impl Chain {
 
     pub fn get(&self, seal: Hash) -> Option<&Seal> {
         Some(&self.0[self.position(seal)?])
+    }
+
+    /// The seal of this epoch, unless the epoch was skipped or lies outside the chain.
+    pub fn at(&self, epoch: Epoch) -> Option<&Seal> {
+        self.0.iter().rfind(|seal| seal.epoch == epoch)
     }
 
     /// The seals after this one, if it is in the chain.

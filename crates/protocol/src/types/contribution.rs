@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize, Serializer};
 use swarmstep_tensor::{Format, Hash};
 
+use super::charter::Charter;
 use super::charter::uploads::Encoding;
 use super::ids::{Epoch, PeerKey, Samples};
 use super::weight::{Amount, Weight};
@@ -221,9 +222,9 @@ impl Contribution {
     }
 
     /// How its gradient is encoded.
-    pub fn encoding(&self) -> Encoding {
+    pub fn encoding(&self, charter: &Charter) -> Encoding {
         let first_sample = self.spans.first().map_or(0, |span| span.samples.start);
-        Encoding { epoch: self.epoch, first_sample, format: self.format }
+        Encoding { rotates_apart: charter.notes_noise(), epoch: self.epoch, first_sample, format: self.format }
     }
 
     /// What its gradient must be divided by to give a mean. It may be zero.

@@ -6,28 +6,23 @@
 //!
 //! A rare hard example is just as far over the median. But every trainer meets those now and then, while a fault stays with
 //! its machine. So each also reports its [`Spikes`], and a contribution that is like other trainers' spikes is no outlier.
-
-use std::collections::VecDeque;
+//!
+//! This file has what one peer reports. [`super::census`] puts all peers' reports together.
 
 use serde::{Deserialize, Serialize};
 
-use super::ids::Samples;
+use super::ids::Epoch;
 
 /// How many times the median an outlier is, unless the charter says otherwise.
 pub(crate) const DEFAULT_FACTOR: f64 = 10.0;
-/// A peer's usual norm is the largest of its last contributions that have so many samples between them, and of two at
-/// least. Tiny batches differ greatly, and a hard example among easy ones must not be taken for a fault.
-const USUAL_SAMPLES: Samples = Samples(256);
-/// A peer that has been far over the median in so many epochs in a row is taken to be faulty, and not unlucky.
-const FAULTY_STREAK: u32 = 3;
-/// A streak that ends within so many epochs was a spike. Rows that are left out are tried four times.
-const LONGEST_SPIKE_EPOCHS: u32 = 4;
+/// What a doubling adds to the bits of an `f32`, which are about its logarithm.
+const DOUBLING: u32 = 1 << 23;
 /// So many other trainers must have had a spike like a contribution, or half of all if that is fewer.
 pub(crate) const LIKE_SPIKES: u32 = 3;
 
 /// A gradient's size, by two measures. A sum grows with its weight where the samples agree, and with the weight's square
 /// root where they are noise, so an honest contribution of any weight is like the others by one of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Norm {
     /// The bits of an `f32` that is not negative, which sort as it does.
     per_weight: u32,
@@ -35,6 +30,8 @@ pub struct Norm {
 }
 
 impl Norm {
+    pub(crate) const ZERO: Self = Self { per_weight: 0, per_root_weight: 0 };
+
     /// The norm of a sum that has this Euclidean `length` and this `weight`. A sum of zeros has none, since it says
     /// nothing of how large a gradient should be.
     pub(crate) fn of(length: f32, weight: f32) -> Option<Self> {
@@ -48,7 +45,37 @@ impl Norm {
         is_over(self.per_weight, other.per_weight) && is_over(self.per_root_weight, other.per_root_weight)
     }
 
-    fn max(self, other: Self) -> Self {
+    /// Whether neither is over `factor` times the other.
+    pub(crate) fn is_like(self, factor: f64, other: Self) -> bool {
+        !self.is_over(factor, other) && !other.is_over(factor, self)
+    }
+
+    /// Its order of magnitude, in powers of four.
+    pub(crate) fn magnitude(self) -> u32 {
+        self.per_weight / (2 * DOUBLING)
+    }
+
+    pub(crate) fn halved(self) -> Self {
+        let [per_weight, per_root_weight] =
+            [self.per_weight, self.per_root_weight].map(|it| it.saturating_sub(DOUBLING));
+        Self { per_weight, per_root_weight }
+    }
+
+    /// The median by each measure. Of two in the middle it is the smaller, which does less harm if it is wrong, unless
+    /// the larger is clearly nearer to the `tie_breaker`.
+    pub(crate) fn median(norms: impl Iterator<Item = Self> + Clone, tie_breaker: Option<Self>) -> Option<Self> {
+        let median = |measure: fn(Self) -> u32| {
+            let mut all = Vec::from_iter(norms.clone().map(measure));
+            all.sort_unstable();
+            let (lower, upper) = (all[all.len().checked_sub(1)? / 2], all[all.len() / 2]);
+            let prefers_upper = |it: u32| it.abs_diff(upper).saturating_add(2 * DOUBLING) < it.abs_diff(lower);
+            Some(if tie_breaker.map(measure).is_some_and(prefers_upper) { upper } else { lower })
+        };
+        Some(Self { per_weight: median(|it| it.per_weight)?, per_root_weight: median(|it| it.per_root_weight)? })
+    }
+
+    /// The larger by each measure.
+    pub(crate) fn larger(self, other: Self) -> Self {
         Self {
             per_weight: self.per_weight.max(other.per_weight),
             per_root_weight: self.per_root_weight.max(other.per_root_weight),
@@ -77,6 +104,31 @@ pub enum PastNorms {
     Usual(Norm),
     /// Since version 3001.
     WithSpikes(Option<Norm>, Spikes),
+    /// Since version 3002.
+    WithRange(Option<Norm>, Spikes, NormRange, Option<Reference>),
+}
+
+/// Between what bounds a trainer's usual norm has long been. Sums of zeros count here.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NormRange {
+    /// `None` unless it is at work.
+    pub least: Option<Norm>,
+    /// `None` until it has computed so many samples that no hard example is likely to have passed it by.
+    pub most: Option<Norm>,
+}
+
+/// The norm that a peer takes sound gradients to have. It is the last epoch's median, unless that jumped while half of
+/// the trainers were away: those who stayed may be the faulty ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reference {
+    pub norm: Norm,
+    /// Of how many trainers that was the median.
+    pub trainers: u32,
+    /// The first and the last epoch of the time in which this peer has followed the medians.
+    pub since: Epoch,
+    pub until: Epoch,
+    /// How many trainers that last epoch had.
+    pub present: u32,
 }
 
 impl PastNorms {
@@ -85,59 +137,37 @@ impl PastNorms {
         match self {
             Self::Unknown => None,
             Self::Usual(usual) => Some(usual),
-            Self::WithSpikes(usual, _) => usual,
+            Self::WithSpikes(usual, _) | Self::WithRange(usual, ..) => usual,
         }
     }
 
     pub(crate) fn spikes(self) -> Spikes {
-        if let Self::WithSpikes(_, spikes) = self { spikes } else { Spikes::default() }
+        if let Self::WithSpikes(_, spikes) | Self::WithRange(_, spikes, ..) = self { spikes } else { Spikes::default() }
+    }
+
+    pub(crate) fn range(self) -> NormRange {
+        if let Self::WithRange(_, _, range, _) = self { range } else { NormRange::default() }
+    }
+
+    pub(crate) fn reference(self) -> Option<Reference> {
+        if let Self::WithRange(.., reference) = self { reference } else { None }
     }
 }
 
 /// A spike is a contribution that was far over its epoch's median, from a trainer that was like the others before and after.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spikes {
-    /// The largest of this life.
+    /// The largest. Old ones count for less.
     pub largest: Option<Norm>,
     /// Whether it was like the others so lately that what it offers now could be one.
     pub is_steady: bool,
 }
 
-/// Finds a trainer's own spikes.
-#[derive(Default)]
-pub(crate) struct SpikeFinder {
-    largest: Option<Norm>,
-    /// For how many epochs in a row it has been far over the median. `None` until it has once been like the others.
-    streak: Option<u32>,
-    largest_of_streak: Option<Norm>,
-}
-
-impl SpikeFinder {
-    /// Takes an epoch in which it offered something, and those of its norms that were `far` over the median.
-    pub fn on_epoch(&mut self, far: impl Iterator<Item = Norm>) {
-        let larger = |one: Option<Norm>, other: Option<Norm>| one.into_iter().chain(other).reduce(Norm::max);
-        let far = far.reduce(Norm::max);
-        if far.is_some() {
-            self.streak = self.streak.map(|epochs| epochs.saturating_add(1));
-            self.largest_of_streak = larger(self.largest_of_streak, far);
-            return;
-        }
-        if self.streak.is_some_and(|epochs| epochs <= LONGEST_SPIKE_EPOCHS) {
-            self.largest = larger(self.largest, self.largest_of_streak);
-        }
-        (self.streak, self.largest_of_streak) = (Some(0), None);
-    }
-
-    pub fn spikes(&self) -> Spikes {
-        Spikes { largest: self.largest, is_steady: self.streak.is_some_and(|epochs| epochs < FAULTY_STREAK) }
-    }
-}
-
 /// The median of some trainers' usual norms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MedianNorm {
-    norm: Norm,
-    trainers: u32,
+    pub(crate) norm: Norm,
+    pub(crate) trainers: u32,
 }
 
 impl MedianNorm {
@@ -146,16 +176,12 @@ impl MedianNorm {
         f32::from_bits(self.norm.per_weight)
     }
 
-    pub(crate) fn trainers(self) -> u32 {
-        self.trainers
-    }
-
     /// One trainer's.
     pub(crate) fn single(usual: Norm) -> Self {
         Self { norm: usual, trainers: 1 }
     }
 
-    /// The median of medians, each counted once for each of its trainers. The `last` epoch's breaks a tie, so that of
+    /// Before version 3002: the median of medians, each counted once for each of its trainers. The `last` epoch's breaks a tie, so that of
     /// two trainers the one that has changed is doubted. Without it the smaller wins, which does less harm.
     pub(crate) fn of(parts: impl Iterator<Item = Self>, last: Option<Self>) -> Option<Self> {
         let mut parts: Vec<Self> = parts.collect();
@@ -176,7 +202,7 @@ impl MedianNorm {
         Some(Self { norm, trainers: u32::try_from(trainers).unwrap_or(u32::MAX) })
     }
 
-    /// What a group goes by: its own median, which is newer, unless most of the swarm's trainers are in other groups.
+    /// What a group goes by before version 3002: its own median, which is newer, unless most of the swarm's trainers are in other groups.
     pub(crate) fn for_group(own: Option<Self>, swarms: Option<Self>) -> Option<Self> {
         swarms.filter(|swarms| swarms.trainers / 2 >= own.map_or(0, |own| own.trainers)).or(own)
     }
@@ -184,31 +210,6 @@ impl MedianNorm {
     /// Whether `norm` is over `factor` times this, by both measures.
     pub(crate) fn rejects(self, norm: Norm, factor: f64) -> bool {
         norm.is_over(factor, self.norm)
-    }
-}
-
-/// The norms of one peer's recent contributions, the newest first.
-#[derive(Default)]
-pub(crate) struct RecentNorms(VecDeque<(Norm, Samples)>);
-
-impl RecentNorms {
-    pub fn push(&mut self, norm: Norm, samples: Samples) {
-        self.0.push_front((norm, samples));
-        let mut newer = Samples(0);
-        let needed = self.0.iter().take_while(|(_, samples)| {
-            let is_needed = newer < USUAL_SAMPLES;
-            newer += *samples;
-            is_needed
-        });
-        self.0.truncate(needed.count().max(2));
-    }
-
-    pub fn last(&self) -> Option<Norm> {
-        self.0.front().map(|&(norm, _)| norm)
-    }
-
-    pub fn usual(&self) -> Option<Norm> {
-        self.0.iter().map(|&(norm, _)| norm).reduce(Norm::max)
     }
 }
 
@@ -248,18 +249,6 @@ mod tests {
         let swarms = MedianNorm::of(lonely.into_iter().chain(crowded), None);
         assert!(MedianNorm::for_group(lonely, swarms).unwrap().rejects(norm(900.0, 1.0), DEFAULT_FACTOR));
         assert_eq!(MedianNorm::for_group(crowded, swarms), crowded);
-    }
-
-    #[test]
-    fn a_hard_example_stays_usual_for_256_samples_or_one_more_contribution() {
-        let usual_after = |count, samples| {
-            let mut recent = RecentNorms::default();
-            recent.push(norm(50.0, 1.0), Samples(samples));
-            (0..count).for_each(|_| recent.push(norm(1.0, 1.0), Samples(samples)));
-            f32::from_bits(recent.usual().unwrap().per_weight)
-        };
-        assert_eq!([usual_after(63, 4), usual_after(64, 4)], [50.0, 1.0]);
-        assert_eq!([usual_after(1, 1000), usual_after(2, 1000)], [50.0, 1.0]);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use crate::types::anchor::Anchor;
 use crate::types::charter::Charter;
 use crate::types::contribution::Contribution;
 use crate::types::ids::{Contact, Epoch, PeerId};
+use crate::types::norm_memory::NormMemory;
 use crate::types::payload::Payload;
 use crate::types::rendezvous::Announcement;
 use crate::types::seal::Seal;
@@ -88,6 +89,8 @@ pub enum Action {
     Shelve(Vec<Payload>),
     /// Keep these addresses for the next start, in place of the last ones.
     Remember(Vec<SocketAddr>),
+    /// Keep this likewise, for [`Peer::with_norms`](crate::Peer::with_norms).
+    RememberNorms(Box<NormMemory>),
     /// Tell the user, before doing anything that follows.
     Note(Note),
     /// The peer has left: end the process.

@@ -6,7 +6,7 @@ use swarmstep_protocol::{Charter, Computed, Contribution, Epoch, Peer, Samples, 
 use swarmstep_tensor::Hash;
 
 use crate::RECOVERY;
-use crate::swarm::{Mishap, Steady, Swarm, Trainer, charter, id, uniform};
+use crate::swarm::{Letter, Mishap, Steady, Swarm, Trainer, charter, id, uniform};
 
 const FAULTY: usize = 1;
 /// From this epoch on, by when every peer has contributed.
@@ -147,14 +147,13 @@ fn hard_examples_count_however_rare_they_are_once_other_trainers_have_met_some()
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 122")]
 fn hard_examples_count_though_few_trainers_are_spread_over_several_groups() {
     let mut swarm = steady(50, Staleness::Zero);
     assert!(swarm.closes(3, RECOVERY));
     (0..50).for_each(|index| {
         swarm.set_trainer(index, Single(Duration::from_millis(if index < 6 { 20 } else { 36_000_000 })))
     });
-    assert!(counts_rare_examples(swarm), "known issue WRONG 122: a group's leader knows only its members' spikes");
+    assert!(counts_rare_examples(swarm));
 }
 
 #[test]
@@ -207,5 +206,173 @@ fn a_charter_can_allow_a_peer_larger_gradients() {
         swarm.measure = Some(|it| samples(it) * if is_faulty(it) { FAULT } else { 1.0 });
         assert!(swarm.closes(12, RECOVERY));
         assert_eq!(counts_everybody(&swarm, 4), is_counted, "{factor}");
+    }
+}
+
+/// Lets so many epochs close, and says in how many of them a peer's samples counted.
+fn epochs_with(swarm: &mut Swarm, peers: &[usize], epochs: usize) -> usize {
+    assert!(swarm.closes(epochs as u64, 20 * RECOVERY));
+    let updates = swarm.seals.values().rev().filter_map(|seal| seal.update.as_ref()).take(epochs);
+    let is_theirs = |it: &Contribution| peers.iter().any(|&peer| it.contributor == id(peer).key);
+    updates.filter(|update| update.contributions().any(is_theirs)).count()
+}
+
+fn pass(swarm: &mut Swarm, seconds: u64) {
+    swarm.run(Duration::from_secs(seconds), |_| false, |_, _| {});
+}
+
+/// The first peers take so many milliseconds for a sample. The others do not train.
+fn with_trainers(peers: usize, periods_ms: &[u64]) -> Swarm {
+    let period = |index| Duration::from_millis(periods_ms.get(index).copied().unwrap_or(36_000_000));
+    Swarm::of(1, charter(), peers, |index: usize| Box::new(Single(period(index))))
+}
+
+fn length_with_a_fault(contribution: &Contribution) -> f32 {
+    samples(contribution) * if is_faulty(contribution) { FAULT } else { 1.0 }
+}
+
+#[test]
+fn the_faulty_one_of_two_trainers_is_left_out_again_after_it_has_trained_alone() {
+    for restarted in [&[][..], &[0], &[0, 1, 2, 3, 4]] {
+        let mut swarm = with_trainers(5, &[50, 50]);
+        swarm.measure = Some(length_with_a_fault);
+        assert!(swarm.closes(12, RECOVERY));
+        restarted.iter().for_each(|&peer| swarm.reboot(peer));
+        swarm.freeze(0, Duration::from_secs(120));
+        pass(&mut swarm, 110);
+        assert_eq!(epochs_with(&mut swarm, &[FAULTY], 1), 1, "{restarted:?}");
+        pass(&mut swarm, 40);
+        assert_eq!(epochs_with(&mut swarm, &[FAULTY], 10), 0, "{restarted:?}");
+    }
+}
+
+#[test]
+fn the_sound_one_of_two_trainers_counts_again_after_one_with_tiny_gradients_has_trained_alone() {
+    let mut swarm = with_trainers(5, &[50, 50]);
+    swarm.measure = Some(|it| samples(it) * if is_faulty(it) { 1e-3 } else { 1.0 });
+    assert!(swarm.closes(12, RECOVERY));
+    swarm.reboot(0);
+    swarm.freeze(0, Duration::from_secs(60));
+    pass(&mut swarm, 90);
+    assert_eq!(epochs_with(&mut swarm, &[0], 10), 10);
+}
+
+#[test]
+fn a_quick_faulty_trainer_closes_no_epoch_after_a_blackout() {
+    let mut swarm = with_a_faulty_peer(with_trainers(4, &[1000, 1, 1000, 1000]));
+    assert!(swarm.closes(10, 10 * RECOVERY));
+    (0..4).for_each(|peer| swarm.reboot(peer));
+    assert!(swarm.closes(15, 10 * RECOVERY));
+}
+
+#[test]
+fn trainers_whose_batches_all_miss_their_epochs_outvote_a_quick_one_that_was_always_faulty() {
+    let mut swarm = with_trainers(4, &[3000, 1, 3000, 3000]);
+    swarm.measure = Some(|it| samples(it) * if it.contributor == id(FAULTY).key { FAULT } else { 1.0 });
+    pass(&mut swarm, 30);
+    assert_eq!(epochs_with(&mut swarm, &[FAULTY], 3), 0);
+}
+
+#[test]
+fn a_faulty_minority_is_left_out_however_it_is_spread_over_the_groups() {
+    // Three of these five share a group, or more, so some pair is at least half of that group.
+    for faulty in (0..5).flat_map(|one| (0..one).map(move |other| [one, other])) {
+        thread_local!(static PAIR: std::cell::Cell<[usize; 2]> = const { std::cell::Cell::new([0; 2]) });
+        PAIR.set(faulty);
+        let mut swarm = with_trainers(50, &[50; 5]);
+        swarm.measure = Some(|it| {
+            let is_faulty = it.epoch >= BREAKS_AT && PAIR.get().iter().any(|&peer| it.contributor == id(peer).key);
+            samples(it) * if is_faulty { FAULT } else { 1.0 }
+        });
+        assert!(swarm.closes(BREAKS_AT.0 - 1, 4 * RECOVERY));
+        assert_eq!(epochs_with(&mut swarm, &faulty, 4), 0, "{faulty:?}");
+    }
+}
+
+#[test]
+fn hard_examples_count_at_once_after_a_blackout() {
+    let mut swarm = with_large_contributions(6, Staleness::Zero);
+    swarm.measure = Some(length_with_rare_examples);
+    assert!(swarm.closes(100, 20 * RECOVERY));
+    (0..6).for_each(|peer| swarm.reboot(peer));
+    assert!(leaves_nobody_out(&mut swarm, 130));
+}
+
+/// Whether that is so until the run has had so many `updates`.
+fn leaves_nobody_out(swarm: &mut Swarm, updates: u64) -> bool {
+    let has_outliers = |swarm: &Swarm| !swarm.peer(0).snapshot().outliers.1.is_empty();
+    assert!(swarm.run(100 * RECOVERY, |swarm| has_outliers(swarm) || swarm.closed() >= updates, |_, _| {}));
+    !has_outliers(swarm)
+}
+
+#[test]
+fn gradients_that_stay_zero_or_tiny_beside_sound_ones_are_left_out_until_they_are_sound_again() {
+    let faults: [fn(&Contribution) -> f32; 3] = [
+        |it| if it.contributor == id(FAULTY).key { 0.0 } else { samples(it) },
+        |it| if is_faulty(it) { 0.0 } else { samples(it) },
+        |it| samples(it) * if is_faulty(it) { 1e-3 } else { 1.0 },
+    ];
+    for (peers, fault) in [2, 3, 6].into_iter().flat_map(|peers| (0..3).map(move |fault| (peers, fault))) {
+        let mut swarm = with_large_contributions(peers, Staleness::One);
+        swarm.measure = Some(faults[fault]);
+        assert!(swarm.closes(45, 20 * RECOVERY));
+        assert_eq!(epochs_with(&mut swarm, &[FAULTY], 5), 0, "{peers} peers, fault {fault}");
+        assert!(names_the_faulty_peer(&swarm, 0));
+        swarm.measure = Some(samples);
+        assert!(epochs_with(&mut swarm, &[FAULTY], 5) >= 3, "{peers} peers, fault {fault}");
+    }
+}
+
+#[test]
+fn zeros_count_where_every_trainers_gradients_are_often_zero() {
+    fn one_in<const N: u64>(it: &Contribution) -> f32 {
+        if Hash::of_value("sparse", it).prefix().is_multiple_of(N) { samples(it) } else { 0.0 }
+    }
+    let all_cease = |it: &Contribution| if it.epoch < BREAKS_AT { samples(it) } else { 0.0 };
+    for (peers, measure) in
+        [(2, one_in::<3> as fn(&Contribution) -> f32), (3, one_in::<10>), (5, one_in::<40>), (3, all_cease)]
+    {
+        let mut swarm = with_large_contributions(peers, Staleness::Zero);
+        swarm.measure = Some(measure);
+        assert!(leaves_nobody_out(&mut swarm, 150), "{peers} peers");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 122")]
+fn a_runs_first_hard_examples_count() {
+    let mut swarm = with_large_contributions(6, Staleness::Zero);
+    swarm.measure = Some(length_with_rare_examples);
+    assert!(leaves_nobody_out(&mut swarm, 30), "known issue WRONG 122: they look like a fault's first gradients");
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 450")]
+fn a_fault_of_five_times_the_others_gradients_is_left_out() {
+    let mut swarm = steady(4, Staleness::Zero);
+    swarm.measure = Some(|it| samples(it) * if is_faulty(it) { 5.0 } else { 1.0 });
+    assert!(swarm.closes(10, RECOVERY));
+    assert_eq!(epochs_with(&mut swarm, &[FAULTY], 5), 0, "known issue WRONG 450: it looks like harder data");
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 451")]
+fn a_volunteer_counts_whose_own_data_gives_twenty_times_the_others_gradients() {
+    let mut swarm = steady(4, Staleness::Zero);
+    swarm.measure = Some(|it| samples(it) * if it.contributor == id(2).key { 20.0 } else { 1.0 });
+    assert!(leaves_nobody_out(&mut swarm, 10), "known issue WRONG 451: it looks like a faulty machine");
+}
+
+#[test]
+fn a_run_of_an_older_version_leaves_a_faulty_peer_out_without_the_newer_messages() {
+    for version in [3000, 3001] {
+        let mut charter = Charter { target: Samples(800), ..charter() };
+        charter.clauses.version = version;
+        let mut swarm = with_a_faulty_peer(Swarm::of(1, charter, 50, |_| Box::new(Steady)));
+        let is_old = |_: &mut Swarm, letter: &Letter| {
+            let text = format!("{:?}", letter.message);
+            assert!(!["Census", "Standard", "WithRange"].iter().any(|new| text.contains(new)), "{text}");
+        };
+        assert!(swarm.run(RECOVERY, |swarm| swarm.closed() >= 9, is_old));
     }
 }

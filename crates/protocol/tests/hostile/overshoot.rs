@@ -66,3 +66,14 @@ fn trainers_share_the_epochs_by_their_speeds() {
     let quarters = [0, 1, 2].map(|peer| (4.0 * samples(last, Some(peer)) as f64 / TARGET as f64).round());
     assert_eq!(quarters, [2.0, 1.0, 1.0]);
 }
+
+#[test]
+fn a_third_contribution_that_is_not_needed_is_left_out_in_a_run_with_rows() {
+    for seed in 0..8 {
+        let charter = Charter { target: Samples(24), rows: Some(10_000), ..charter() };
+        let mut swarm = Swarm::of(seed, charter, 2, |index| Box::new(Quick([36_000_000, 0][index])));
+        assert!(swarm.closes(3, PATIENCE));
+        let sizes: Vec<u64> = swarm.seals.values().map(|seal| samples(seal, None)).collect();
+        assert!(sizes.iter().all(|&size| size <= 30), "seed {seed}: {sizes:?}");
+    }
+}

@@ -156,7 +156,7 @@ impl Coded {
     /// A group's sum in a rotating `format`, which says how much noise its parts had. Any number will do for a seed, so
     /// the lower half of its seed is the Euclidean length of that noise, as an `f32`.
     ///
-    /// The parts' errors are taken to be independent. They are larger where parts share both a seed and their values.
+    /// The parts must have seeds of their own, so that their errors are independent.
     pub fn sum_noting_noise(format: Format, parts: &[Self], row_starts: &[u32]) -> Self {
         let total = Total::new(parts.iter().map(Self::term), Self::common_len(parts), None);
         let noise = parts.iter().map(Self::own_noise).sum::<f64>().sqrt() as f32;

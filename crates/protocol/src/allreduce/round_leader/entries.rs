@@ -26,8 +26,9 @@ pub(super) struct Entry {
     pub told: Told<Gist>,
 }
 
-/// What makes a brief news: the orders, a renewed receipt, the ask, whether the round works, and the norm.
-type Gist = (Orders, u32, Ask, bool, Option<(Hash, f32)>);
+/// What makes a brief news: the orders, a renewed receipt, the ask, whether the round works, the mean's norm, and the
+/// magnitude of the trainers' median.
+type Gist = (Orders, u32, Ask, bool, Option<(Hash, f32)>, Option<u32>);
 
 #[derive(Default)]
 pub(super) struct Entries(pub BTreeMap<PeerId, Entry>);

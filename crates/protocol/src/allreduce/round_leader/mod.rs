@@ -48,6 +48,7 @@ use super::past::Past;
 use super::placement::Placement;
 use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
+use crate::types::census::Census;
 use crate::types::hubs::MAX_LINKS;
 use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::types::norms::MedianNorm;
@@ -87,6 +88,9 @@ pub(crate) struct RoundLeader {
     long_rounds: u32,
     /// See [`Past::median_norm`].
     last_median_norm: Option<MedianNorm>,
+    /// Each group's last, by its leader, and when one first had a trainer in it.
+    censuses: BTreeMap<PeerId, Census>,
+    first_norm_at: Option<Time>,
     parent: Seal,
     sum: Sum,
     /// In a run whose owners run the optimizer.
@@ -131,6 +135,8 @@ impl RoundLeader {
             dropouts: past.dropouts,
             long_rounds: past.long_rounds,
             last_median_norm: past.median_norm,
+            censuses: BTreeMap::new(),
+            first_norm_at: None,
             deadline: delegate.deadline,
             parent: parent.clone(),
             sum: Sum::new(cx, seat, layout),
@@ -152,6 +158,13 @@ impl RoundLeader {
     pub fn on_keeper_report(&mut self, seat: Seat, report: KeeperReport) {
         if let Some(keepers) = &mut self.keepers {
             keepers.on_report(&mut self.sum.reducer, seat, report);
+        }
+    }
+
+    pub fn on_census(&mut self, cx: &mut Context, from: PeerId, census: Census) {
+        match census.is_well_formed(MAX_ENTRIES) {
+            true => _ = self.censuses.insert(from, census),
+            false => cx.refuse(Some(from), Refusal::Malformed),
         }
     }
 
@@ -331,13 +344,17 @@ impl RoundLeader {
         let mark = self.mark(cx.anchors.newest().epoch_limit());
         let median_norm =
             MedianNorm::of(self.entries.groups().filter_map(|group| group.median_norm), self.last_median_norm);
+        let leads_group = |peer| self.entries.0.get(peer).is_some_and(|entry| entry.group.is_some());
+        let censuses = self.censuses.iter().filter(|(peer, _)| leads_group(*peer)).map(|(_, census)| census);
+        let standard = Census::of_groups(censuses).standard(cx.now, &mut self.first_norm_at);
         let outliers = self.entries.counts().flat_map(|counts| &counts.outliers).take(Notice::MAX_OUTLIERS);
         let outliers: Vec<_> = outliers.copied().collect();
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
             let norm = self.keepers.as_ref().and_then(|keepers| keepers.norm).filter(|_| orders.set.is_some());
-            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some(), norm);
+            let magnitude = standard.as_ref().filter(|_| entry.group.is_some()).map(|it| it.median.norm.magnitude());
+            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some(), norm, magnitude);
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
                 let senders = self.sum.senders(entry.seat);
                 let ask = entry.ask.clone();
@@ -357,6 +374,9 @@ impl RoundLeader {
                     mark,
                     copies,
                 };
+                if self.censuses.contains_key(&peer) {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Standard(standard.clone()));
+                }
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
                 if let Some((set, norm)) = norm {
                     cx.send_in(plan.id, peer.into(), RoundMessage::Norm(set, norm));

@@ -29,6 +29,9 @@ const JOURNAL_UPDATES: u64 = 16;
 const JOURNAL_STEPS: u64 = 128;
 /// But only while they take no more than this.
 const JOURNAL_STEP_BYTES: u64 = 3_000_000_000;
+/// A batch may have so many times the target, or the first target, and so many samples in any case.
+const TARGETS_IN_A_BATCH: u64 = 4;
+const SAMPLES_ALWAYS_ALLOWED: u64 = 1024;
 /// A sum of values that are each within a limit may round to this many times their limits.
 const ROUNDING: f32 = 1.01;
 
@@ -128,10 +131,19 @@ impl Charter {
         target.0.saturating_mul(4)
     }
 
-    /// The largest magnitude that a weighted sum of gradients may have. Samples beyond four targets add nothing to it.
+    /// The largest magnitude that a weighted sum of gradients may have. Samples beyond those that a sound
+    /// contribution can have add nothing to it.
     pub fn limit_for(&self, amount: Amount) -> f32 {
-        let believed = (4.0 * self.target.0 as f64 / amount.samples.0.max(1) as f64).min(1.0);
+        let believed = (self.believed_samples() as f64 / amount.samples.0.max(1) as f64).min(1.0);
         (self.mean_limit() * (amount.weight().get() * believed) as f32).min(f32::MAX)
+    }
+
+    /// An accumulator takes batches until it has the target, and the last may be as large as the Python package allows.
+    fn believed_samples(&self) -> u64 {
+        if !self.speaks_3002() {
+            return TARGETS_IN_A_BATCH * self.target.0;
+        }
+        self.target.0 + (TARGETS_IN_A_BATCH * self.target.max(self.original().target).0).max(SAMPLES_ALWAYS_ALLOWED)
     }
 
     /// The gradient limit with room for rounding. An accumulator is made by at most one addition for each sample of the target.

@@ -16,16 +16,19 @@ pub struct Encoding {
     pub first_sample: u64,
     /// See [`Contribution::format`](crate::Contribution::format).
     pub format: Option<Format>,
+    /// Whether it has a rotation of its own even if it names no format, as [`Charter::notes_noise`] needs.
+    pub rotates_apart: bool,
 }
 
 impl Encoding {
     /// Encodes chunk `index` of a weighted sum of gradients. `codec` is [that chunk's](Charter::codec_of).
     pub fn encode(self, codec: Codec, index: u32, chunk: &Chunk, row_starts: &[u32]) -> Coded {
-        let Some(format) = self.format else {
+        if self.format.is_none() && !self.rotates_apart {
             return codec.encode(chunk, row_starts, Hash::of_value("codec seed", &(self.epoch, index)).prefix());
-        };
+        }
         // Under one rotation, gradients that agree would have errors that agree too.
         let seed = Hash::of_value("own codec seed", &(self.epoch, self.first_sample, index)).prefix();
+        let Some(format) = self.format else { return codec.encode(chunk, row_starts, seed) };
         let written = if codec == Codec::F32 { Format::F32 } else { format };
         Coded::encode_divided(written, chunk, format.discount(), row_starts, seed)
     }

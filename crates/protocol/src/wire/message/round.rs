@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use crate::types::census::{Census, Standard};
 use crate::types::contribution::Contribution;
 use crate::types::ids::{Contact, Epoch, PeerKey, Samples, Seat};
 use crate::types::keys::Signature;
@@ -42,6 +43,10 @@ pub enum RoundMessage {
     Keeping(KeeperReport),
     /// The round's leader, to a keeper in a run that clips: this set's mean gradient has this norm.
     Norm(Hash, f32),
+    /// Goes ahead of a group's tally, in a swarm of several groups: its members' norms. Since version 3002.
+    Census(Census),
+    /// Goes ahead of each brief to a group that has sent one: what all the groups' come to.
+    Standard(Option<Standard>),
 }
 
 /// See [`RoundMessage::Keeping`].

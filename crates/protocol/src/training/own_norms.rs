@@ -1,0 +1,70 @@
+//! Keeps the norms of this peer's gradients, and reports them.
+
+use crate::runtime::context::Context;
+use crate::types::ids::{Epoch, Samples};
+use crate::types::norm_memory::{NormMemory, RecentNorms};
+use crate::types::norms::{DEFAULT_FACTOR, MedianNorm, Norm, NormReport, PastNorms};
+use crate::wire::action::Action;
+
+/// A trainer whose batches all miss their epochs measures one of them in so many epochs.
+const PROBE_EPOCHS: u64 = 16;
+
+#[derive(Default)]
+pub(crate) struct OwnNorms {
+    /// Without the sums of zeros.
+    recent: RecentNorms,
+    /// That of its newest sum, and the epoch in which that was measured.
+    newest: Option<(Epoch, Norm)>,
+    memory: NormMemory,
+    /// As it is on the disk.
+    stored: NormMemory,
+}
+
+impl OwnNorms {
+    pub fn recall(&mut self, stored: NormMemory) {
+        (self.memory, self.stored) = (stored.clone(), stored);
+    }
+
+    /// A sum of zeros has no `norm`.
+    pub fn on_measured(&mut self, cx: &Context, epoch: Epoch, norm: Option<Norm>, samples: Samples) {
+        norm.into_iter().for_each(|norm| self.recent.push(norm, samples));
+        self.newest = Some((epoch, norm.unwrap_or(Norm::ZERO)));
+        self.memory.on_measured(norm.unwrap_or(Norm::ZERO), samples, cx.charter.target);
+    }
+
+    /// Whether to measure a sum that has missed its epoch. Else slow trainers would have no say in the median.
+    pub fn wants_probe(&self, epoch: Epoch) -> bool {
+        self.memory.reference.is_some() && self.newest.is_none_or(|(at, _)| epoch.0.abs_diff(at.0) >= PROBE_EPOCHS)
+    }
+
+    /// An epoch has closed, in which the norms that it `offered` were held to this `median`.
+    pub fn on_screened(&mut self, cx: &mut Context, epoch: Epoch, offered: &[Norm], median: MedianNorm) {
+        let factor = cx.charter.clauses.outlier_factor.unwrap_or(DEFAULT_FACTOR);
+        // A sole trainer is like the median however faulty it is.
+        if !offered.is_empty() && median.trainers > 1 {
+            self.memory.spike_finder.on_epoch(offered.iter().copied().filter(|&norm| median.rejects(norm, factor)));
+        }
+        if cx.charter.speaks_3002() && factor.is_finite() {
+            self.memory.on_median(epoch, median, factor);
+            if !self.memory.is_near(&self.stored) {
+                self.stored = self.memory.clone();
+                cx.act(Action::RememberNorms(Box::new(self.memory.clone())));
+            }
+        }
+    }
+
+    pub fn report(&self, cx: &Context, offered: Vec<Option<Norm>>, is_at_work: bool) -> NormReport {
+        let (usual, last) = (self.recent.usual().filter(|_| is_at_work), self.recent.last());
+        let (spikes, reference) = (self.memory.spike_finder.spikes(), self.memory.reference);
+        let past = if cx.charter.speaks_3002() && (last.is_some() || reference.is_some()) {
+            let range = self.memory.range(self.newest.filter(|_| is_at_work).map(|(_, norm)| norm));
+            // After so many zeros, what came before them is no longer usual.
+            PastNorms::WithRange(usual.filter(|_| range.most != Some(Norm::ZERO)), spikes, range, reference)
+        } else if cx.charter.speaks_3001() && last.is_some() {
+            PastNorms::WithSpikes(usual, spikes)
+        } else {
+            usual.map_or(PastNorms::Unknown, PastNorms::Usual)
+        };
+        NormReport { offered, last, past }
+    }
+}
