@@ -1,6 +1,7 @@
 //! How a round ends at a decider: it votes, and if it leads the swarm's key it acts on the [`decision`].
 
 use super::{Outcome, Round, Status};
+use crate::commit::checkers::Verdict;
 use crate::commit::decision::Ending;
 use crate::commit::{decider, decision};
 use crate::replica::{Rehearsal, Replica};
@@ -8,20 +9,29 @@ use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::payload::Manifest;
 use crate::types::seal::UncheckedProposal;
+use crate::wire::note::Refusal;
 
 impl Round {
-    /// The step that this peer, as a decider, should take in private. It takes none with an unsound update, and so never
+    /// The step that this peer, as a decider or a checker, should take in private. It takes none with an unsound update, and so never
     /// votes for one.
     pub fn to_rehearse(&self, cx: &Context, exchange: &Exchange) -> Option<Rehearsal> {
-        let pending = self.decider.as_ref()?.pending().and_then(|proposal| proposal.update_root());
+        if self.decider.is_none() && !self.checkers.include(self.seat) {
+            return None;
+        }
+        let pending = self.decider.as_ref().and_then(|decider| decider.pending()?.update_root());
         let draft = self.draft.as_ref().map(|(root, _)| *root);
         let update =
             pending.into_iter().chain(draft).find(|&root| exchange.has_sound_update(cx, &self.parent, root))?;
-        Some(Rehearsal { round: self.plan.id, update, twice: self.plan.deciders.len() == 1 })
+        Some(Rehearsal { round: self.plan.id, update, twice: self.decider.is_some() && self.plan.deciders.len() == 1 })
     }
 
     /// Votes, and as the swarm's proposer proposes.
     pub(super) fn decide(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
+        if let Some((update, _)) = self.draft.as_ref().filter(|_| self.checkers.include(self.seat))
+            && let Some(state) = replica.outcome(&self.parent, self.plan.id, Some(*update))
+        {
+            self.checkers.report(cx, &self.plan, *update, state);
+        }
         let (plan, parent, decider) = (&*self.plan, &self.parent, self.decider.as_mut()?);
         let outcome = |update| replica.outcome(parent, plan.id, update);
         if let Some(state) = decider.pending().and_then(|proposal| outcome(proposal.update_root())) {
@@ -46,6 +56,13 @@ impl Round {
         let is_running = self.is_running(cx) && !is_at_limit;
         let (plan, parent, decider, leader) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.round_leader.as_ref()?);
+        let own = leader.draft().and_then(|draft| replica.outcome(parent, plan.id, Some(draft.root)));
+        let verdict =
+            leader.draft().zip(own).map(|(draft, own)| self.checkers.verdict(cx, plan, leader, draft.root, own));
+        let is_disputed = decider.is_free() && verdict == Some(Verdict::Disputed);
+        if is_disputed {
+            cx.refuse(None, Refusal::WrongStep);
+        }
         let idle = self.delegate.as_ref().map_or(&[][..], |delegate| &delegate.passed_over);
         let roster =
             |unheard| decision::next_roster(cx, leader, plan, &status.info, parent.epoch.next(), unheard, idle);
@@ -54,15 +71,14 @@ impl Round {
         }
         // Most deciders got another state, so its own will never be chosen. But it has voted for that, and every later
         // ballot of this round could take it up again.
-        let own = leader.draft().and_then(|draft| replica.outcome(parent, plan.id, Some(draft.root)));
-        if own.zip(leader.rehearsed(plan)).is_some_and(|(own, agreed)| own != agreed) {
+        if is_disputed || own.zip(leader.rehearsed(plan)).is_some_and(|(own, agreed)| own != agreed) {
             let epoch = parent.epoch.next();
             let roster = decision::next_roster(cx, leader, plan, &status.info, epoch, false, self.seat.as_slice());
             return Some(Outcome::Regroup(roster));
         }
         // Only a proposer that is free knows that no seal has been chosen, so that regrouping by choice cannot fork.
         if decider.is_free() {
-            let draft = leader.draft().filter(|_| !leader.awaits_stragglers());
+            let draft = leader.draft().filter(|_| !leader.awaits_stragglers() && verdict != Some(Verdict::Pending));
             let update = draft.and_then(|draft| {
                 let state = replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| leader.rehearsed(plan))?;
                 // If most cannot take the step, the same contributions would be offered for as long as their tag is open.

@@ -27,6 +27,7 @@ pub(crate) use crate::allreduce::member::Status;
 use crate::allreduce::past::Past;
 use crate::allreduce::placement::Placement;
 use crate::allreduce::round_leader::{Draft, RoundLeader};
+use crate::commit::checkers::Checkers;
 use crate::commit::decider::Decider;
 use crate::commit::decision;
 use crate::replica::Replica;
@@ -91,6 +92,7 @@ pub(crate) struct Round {
     delegate: Option<Delegate>,
     round_leader: Option<RoundLeader>,
     decider: Option<Decider>,
+    checkers: Checkers,
     push: Push,
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
@@ -137,6 +139,7 @@ impl Round {
             delegate: None,
             round_leader: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
+            checkers: Checkers::new(cx, &plan),
             push: Push::default(),
             draft: None,
             last_draft: None,

@@ -86,8 +86,10 @@ impl Round {
             RoundMessage::Rehearsed(update, state)
                 if [0, cx.charter.model.state_chunks() as usize].contains(&state.0.len()) =>
             {
-                let decider = plan.seat_of(from).filter(|seat| plan.deciders.contains(seat));
-                if let Some((leader, seat)) = self.round_leader.as_mut().zip(decider) {
+                let seat = plan
+                    .seat_of(from)
+                    .filter(|&seat| plan.deciders.contains(&seat) || self.checkers.include(Some(seat)));
+                if let Some((leader, seat)) = self.round_leader.as_mut().zip(seat) {
                     leader.rehearsals.insert(seat, (update, state));
                 }
             }

@@ -434,7 +434,8 @@ impl RoundLeader {
     /// empty if their steps failed.
     pub fn rehearsed(&self, plan: &Plan) -> Option<&Manifest> {
         let root = self.draft()?.root;
-        let present = self.rehearsals.iter().filter(|(seat, _)| self.entries.has(plan.contact(**seat).id));
+        let deciders = self.rehearsals.iter().filter(|(seat, _)| plan.deciders.contains(seat));
+        let present = deciders.filter(|(seat, _)| self.entries.has(plan.contact(**seat).id));
         let states = present.filter(|(_, (update, _))| *update == root).map(|(_, (_, state))| state);
         states.clone().find(|&state| 2 * states.clone().filter(|&other| other == state).count() > plan.deciders.len())
     }

@@ -1,0 +1,88 @@
+//! A sole decider's checkers: other members that take the step in private too, and say what they get.
+//!
+//! They have no vote, and no seal needs them. So a checker that is gone or slow costs only a short wait.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use crate::allreduce::round_leader::RoundLeader;
+use crate::runtime::context::Context;
+use crate::runtime::report_timer::ReportTimer;
+use crate::types::ids::Seat;
+use crate::types::payload::Manifest;
+use crate::types::plan::Plan;
+use crate::types::time::{Time, ms};
+use crate::types::timing::HEARTBEAT;
+use crate::wire::message::RoundMessage;
+
+/// With two, one that is faulty itself holds nothing up.
+const CHECKERS: usize = 2;
+/// The decider waits so long after its own step for one of them to agree.
+const PATIENCE: Duration = ms(1000);
+/// Once one has disagreed, it waits so long for the other, and then begins the round again.
+const DISPUTE: Duration = ms(5000);
+
+#[derive(PartialEq)]
+pub(crate) enum Verdict {
+    Pending,
+    /// One agrees, or none has answered in time.
+    Passed,
+    Disputed,
+}
+
+pub(crate) struct Checkers {
+    seats: Vec<Seat>,
+    /// At the decider, the update that it has stepped with, and when it was done.
+    stepped: Option<(Hash, Time)>,
+    /// At a checker.
+    timer: ReportTimer<Hash>,
+}
+
+impl Checkers {
+    pub fn new(cx: &Context, plan: &Plan) -> Self {
+        let count = if plan.deciders.len() == 1 && cx.charter.speaks_3002() { plan.roster.0.len() } else { 0 };
+        let mut seats = Vec::from_iter((0..count as u32).map(Seat).filter(|seat| !plan.deciders.contains(seat)));
+        seats.sort_by_key(|&seat| Reverse((plan.contact(seat).address.is_some(), plan.info(seat).uplink)));
+        seats.truncate(CHECKERS);
+        Self { seats, stepped: None, timer: ReportTimer::default() }
+    }
+
+    pub fn include(&self, seat: Option<Seat>) -> bool {
+        seat.is_some_and(|seat| self.seats.contains(&seat))
+    }
+
+    /// As a checker, tells the decider what an update leads to.
+    pub fn report(&mut self, cx: &mut Context, plan: &Plan, update: Hash, state: &Manifest) {
+        if self.timer.is_due(cx, HEARTBEAT, update, false) {
+            cx.send_in(plan.id, plan.contact(plan.deciders[0]), RoundMessage::Rehearsed(update, state.clone()));
+        }
+    }
+
+    /// What they say of the decider's `own` result for an update.
+    pub fn verdict(
+        &mut self,
+        cx: &mut Context,
+        plan: &Plan,
+        leader: &RoundLeader,
+        update: Hash,
+        own: &Manifest,
+    ) -> Verdict {
+        self.stepped.take_if(|(stepped, _)| *stepped != update);
+        let (_, stepped_at) = *self.stepped.get_or_insert((update, cx.now));
+        let answers = self.seats.iter().filter_map(|seat| leader.rehearsals.get(seat));
+        let states = Vec::from_iter(answers.filter(|(stepped, _)| *stepped == update).map(|(_, state)| state));
+        let is_any_present = self.seats.iter().any(|&seat| leader.register.has(plan.contact(seat).id));
+        let (patience, then) =
+            if states.is_empty() { (PATIENCE, Verdict::Passed) } else { (DISPUTE, Verdict::Disputed) };
+        if states.contains(&own) || !is_any_present {
+            Verdict::Passed
+        } else if cx.now - stepped_at < patience {
+            cx.wake_by(stepped_at + patience);
+            Verdict::Pending
+        } else {
+            then
+        }
+    }
+}
