@@ -193,7 +193,8 @@ pub enum Problem {
     Overruled,
     #[error(
         "there is no order to abandon: this folder has signed none, or peers have had its last, or it signed that as a copy. A \
-         warrant or an amendment that was never pasted needs nothing"
+         warrant that was never pasted needs nothing. AN AMENDMENT STAYS SIGNED, and the next `amend` with this folder delivers it. \
+         To give it up, ask for another change with `amend --offline`, and sign that with --force"
     )]
     NoOrder,
     #[error("nothing was signed, since the answer was not \"yes\"")]

@@ -82,9 +82,13 @@ impl Destination {
         self.number("era")
     }
 
-    /// How many amendments had been heard of when the export at `path` was written.
-    pub fn amendments_in(path: &Path) -> u64 {
-        Self { path: path.into() }.number("amendments").unwrap_or(0)
+    /// Whether the export at `path` has less than one that is written now, with these `slots` and so many `amendments`.
+    pub fn falls_short(path: &Path, slots: Slots, amendments: usize) -> bool {
+        let file = Self { path: path.into() };
+        // Older files do not say.
+        let has_slots = || file.header().is_ok_and(|header| header.contains("\"__optimizer__."));
+        let theirs = file.number("extent").unwrap_or_else(|| if has_slots() { 2 } else { 1 });
+        (theirs, file.number("amendments").unwrap_or(0)) < (extent(slots), amendments as u64)
     }
 
     fn number(&self, key: &str) -> Option<u64> {
@@ -107,6 +111,7 @@ impl Destination {
         if let count @ 1.. = amendments.count.max(amendments.newest.list().len()) {
             metadata.insert("swarmstep.amendments".into(), count.to_string());
         }
+        metadata.insert("swarmstep.extent".into(), extent(slots).to_string());
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }
@@ -140,6 +145,15 @@ impl Destination {
 
     fn error(&self, cause: checkpoint::Error) -> ExportError {
         ExportError { path: self.path.clone(), cause }
+    }
+}
+
+/// How much of a state a file has: 0 for an adapter, 1 for all the weights, and 2 with the optimizer's state.
+fn extent(slots: Slots) -> u64 {
+    match slots {
+        Slots::WithoutFixed => 0,
+        Slots::Without | Slots::WithoutAliases | Slots::Zeros => 1,
+        Slots::With => 2,
     }
 }
 

@@ -119,7 +119,7 @@ impl Changes {
     /// As [`Self::amendments`], but nothing if all that is left to do is to deliver what an interrupted command has signed.
     pub fn still_to_sign(&self, run: &Forecast) -> Result<Vec<Amendment>, Mistake> {
         let is_same = |new: &Amendment, old: &Amendment| {
-            let is_dated = self.from.is_some() && !matches!(new.change, Change::Withdraw(_));
+            let is_dated = self.from == Some(new.from.0) && !matches!(new.change, Change::Withdraw(_));
             new.change == old.change && if is_dated { new.from == old.from } else { new.from >= old.from }
         };
         let repeats_last = |count: usize| {
@@ -176,6 +176,9 @@ impl Changes {
                 added.push(amendment);
             }
         }
+        if added.iter().any(|it| it.change == Change::Shape(Shape::None)) {
+            added = [held_values(run, soon.min(from), &added), added].concat();
+        }
         let then = run.with(&added);
         check_schedules(&then, run, from)?;
         if self.resume
@@ -227,6 +230,20 @@ impl Changes {
         ];
         changes.into_iter().flatten().collect()
     }
+}
+
+/// A cool-down takes its peak and its warm-up from the step at which it began, which a rollback moves. If the run is to stay at
+/// that peak, they are signed as they are `soon`, unless the `added` amendments name them.
+fn held_values(run: &Forecast, soon: Epoch, added: &[Amendment]) -> Vec<Amendment> {
+    let mut begun = Amendment::in_order(&run.list, |at| run.list[at].from <= soon).into_iter();
+    if !begun.any(|at| matches!(run.list[at].change, Change::CoolDown { .. })) {
+        return Vec::new();
+    }
+    let schedule = run.settings_at(soon).schedule;
+    let values = [Change::PeakRate(schedule.peak_rate), Change::WarmupSteps(schedule.warmup_steps)];
+    let held =
+        values.into_iter().filter(|&it| it != Change::WarmupSteps(0)).map(|change| Amendment { from: soon, change });
+    held.filter(|it| !added.iter().any(|named| named.is_twin_of(it))).collect()
 }
 
 /// Those of the pending amendments that are meant. Each begins `soon`, and no later than what it withdraws.

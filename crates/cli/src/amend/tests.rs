@@ -121,6 +121,34 @@ fn what_is_taken_back_or_was_never_named_undoes_no_later_change() {
     }
 }
 
+/// The rates after a rollback to step 3 of a `schedule`, which has had these `commands` at step 50.
+fn rates_after_a_rollback(version: u32, schedule: &str, commands: &[&str]) -> Vec<f64> {
+    let mut run = Run::after(version, &[schedule]);
+    run.steps(3);
+    let checkpoint = run.clone();
+    run.steps(47);
+    for options in commands {
+        run.amend_late(options, 0).unwrap();
+        run.steps(10);
+    }
+    run.course = checkpoint.course;
+    run.seal(run.epoch + 1, checkpoint.closed);
+    run.steps(10)
+}
+
+#[test]
+fn the_rate_at_which_a_cool_down_was_called_off_outlasts_a_rollback() {
+    let schedule = "--decay linear --decay-epochs 40 --final-lr 0.125";
+    assert_eq!(rates_after_a_rollback(3001, schedule, &["--cool-down 1000", "--decay none"]), [0.125; 10]);
+}
+
+#[test]
+fn a_cool_downs_final_rate_outlasts_a_rollback_into_the_warm_up() {
+    let rates = |version| rates_after_a_rollback(version, "--warmup-epochs 24", &["--cool-down 5 --final-lr 0.5"]);
+    assert_eq!(rates(3002), [0.5; 10]);
+    assert_eq!(rates(3001), [0.125; 10], "what older peers have sealed must keep its meaning");
+}
+
 #[test]
 fn a_command_that_is_run_twice_does_not_take_itself_back() {
     for pin in ["--lr 1 --from 8", "--lr 1 --warmup-epochs 0 --from 8"] {

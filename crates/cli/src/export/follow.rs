@@ -66,8 +66,7 @@ impl Command {
         let path = |saved: Rank| self.file.join(format!("epoch-{:09}-{:.8}.safetensors", saved.epoch.0, saved.seal));
         let (mut visit, _folder) = self.visit(&[&self.peers[..], &seen.places].concat())?;
         let next = visit.next_saved(|saved, amendments| {
-            // A file's settings are out of date if the run has been amended since.
-            !path(saved).exists() || amendments > 0 && Destination::amendments_in(&path(saved)) < amendments as u64
+            !path(saved).exists() || Destination::falls_short(&path(saved), self.slots(), amendments)
         })?;
         seen.has_met_swarm = true;
         if let places @ [_, ..] = &visit.places_in_reach()[..] {

@@ -310,3 +310,36 @@ fn a_followers_last_file_has_the_amendments_that_were_made_in_a_pause() {
     fs::write(run.path("next.toml"), format!("resume = true\n{RECIPE}")).unwrap();
     run.attempt("init next.toml --dir next").assert_refused("change_settings");
 }
+
+#[test]
+fn a_follower_adds_the_optimizers_state_to_the_last_file_and_never_takes_it_out() {
+    let (run, helpers, trainer, steps) = swarm("");
+    name_in_office(&run, &helpers[0]);
+    trainer.until(|seal| seal.closed == steps + 1);
+    run.succeed("amend --dir office --end --yes");
+    run.wait_until_saved("ada", steps + 1);
+    let has_slots = ["", "--optimizer", ""].map(|options| {
+        run.succeed(&format!("export exports --follow --dir ada {options}"));
+        let exports = fs::read_dir(run.path("exports")).unwrap().map(|entry| entry.unwrap().path());
+        fs::copy(exports.max().unwrap(), run.path("model.safetensors")).unwrap();
+        run.exported().1.keys().any(|name| name.starts_with("__optimizer__"))
+    });
+    assert_eq!(has_slots, [false, true, true]);
+}
+
+#[test]
+fn a_holder_that_has_restarted_since_the_end_leaves_when_the_run_is_closed_without_a_quorum() {
+    let (run, [mut first, ada, ben], trainer, steps) = swarm("");
+    name_in_office(&run, &first);
+    trainer.until(|seal| seal.closed == steps + 1);
+    run.succeed("amend --dir office --end --yes");
+    run.wait_until_saved("first", steps + 1);
+    first.program.says("has ended");
+    drop((ada, ben, trainer));
+    first.program.signal(nix::sys::signal::Signal::SIGTERM);
+    first.program.ends();
+    let mut first = run.start("first", "");
+    name_in_office(&run, &first);
+    run.succeed("amend --dir office --close --yes");
+    assert!(first.program.ends().success());
+}

@@ -1,13 +1,33 @@
 //! How the organiser's amendments get into the seals: up the round's keys to its proposer. They come down in the seal.
 
+use std::time::Duration;
+
 use super::Peer;
-use crate::types::charter::Amendments;
+use super::finish::Finish;
+use crate::types::charter::{Amendments, Change, Halt};
 use crate::types::ids::PeerId;
+use crate::types::time::ms;
 use crate::types::timing::SILENCE;
 use crate::wire::message::AnchorMessage;
 use crate::wire::note::Refusal;
 
+/// A peer with no quorum gives the close of its run this long to come in a seal.
+const CLOSE_PATIENCE: Duration = ms(10_000);
+
 impl Peer {
+    /// Lets it go on the organiser's word alone that the run is closed. One that waits for a quorum makes no seal.
+    pub(super) fn look_for_unsealed_close(&mut self) {
+        let (cx, tip, close) = (&self.cx, self.replica.tip(), Change::Halt(Some(Halt::Closed)));
+        let is_closed = cx.anchors.amendments().list().last().is_some_and(|it| it.change == close);
+        let is_sealed =
+            tip.halt() == Some(Halt::Closed) && self.replica.shown().is_some_and(|it| it.seal.hash() == tip.hash());
+        let is_stuck = is_closed && !is_sealed && cx.anchors.age(cx.now).is_none();
+        self.unsealed_close_at = is_stuck.then(|| self.unsealed_close_at.unwrap_or(cx.now));
+        if self.unsealed_close_at.is_some_and(|at| cx.since(at) >= CLOSE_PATIENCE) {
+            self.finishing.finish = Some(Finish::LeaveUnconfirmed);
+        }
+    }
+
     /// Turns to the settings of the epoch after its tip, and keeps the tip's amendments. Never call it during a round.
     pub(super) fn follow_course(&mut self) {
         let (cx, tip) = (&mut self.cx, self.replica.tip());

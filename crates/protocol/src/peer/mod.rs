@@ -92,6 +92,8 @@ pub struct Peer {
     filling: Filling,
     /// In which round it last told which leaders of how many amendments.
     amendments_timer: ReportTimer<(RoundId, Vec<PeerId>, usize)>,
+    /// Since when it has known that the run is closed, and could not go by a seal that says so.
+    unsealed_close_at: Option<Time>,
     missed_seals: MissedSeals,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
@@ -159,6 +161,7 @@ impl Peer {
             refused_logs: BTreeMap::new(),
             filling: Filling::default(),
             amendments_timer: ReportTimer::default(),
+            unsealed_close_at: None,
             missed_seals: MissedSeals::default(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
@@ -403,6 +406,7 @@ impl Peer {
         self.ask_for_earlier();
         self.look_around();
         self.look_for_finish();
+        self.look_for_unsealed_close();
 
         let cx = &mut self.cx;
         self.lender.advance(cx);

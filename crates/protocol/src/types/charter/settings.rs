@@ -125,6 +125,10 @@ impl Settings {
             Change::FinalRate(rate) => final_share = (rate / peak_rate).min(1.0),
             Change::CoolDown { steps: length, final_rate } if self.rate_after(taken) > 0.0 => {
                 (peak_rate, warmup_steps) = (self.rate_after(taken), warmup_steps.min(taken));
+                // A rollback can move its start to where the rate is below the final one.
+                if self.version >= 3002 {
+                    peak_rate = peak_rate.max(final_rate);
+                }
                 (shape, stable_steps, steps) = (Shape::Linear, taken - warmup_steps, length);
                 final_share = (final_rate / peak_rate).min(1.0);
             }
