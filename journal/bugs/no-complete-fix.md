@@ -77,9 +77,8 @@ Test: `after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_awa
 
 ## LIMIT 12: voters cannot know of a forced recovery that they have missed
 
-`recover --force` is for voters who are gone for good. If they come back after all, and meet nobody who took part, they have the same disks and messages as in a run with no recovery, where they must go on.
-So their first answer can lack what was saved meanwhile. A larger number of confirmations would only narrow that, since an order can leave out a whole quorum.
-It ends only without `--force`, which would lose a run with its voters, or if every start asked the organiser, who would then be a server. Without `--force`, `recover` [refuses](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) whenever this could happen.
+This is [narrowed](wrong-307-missed-forced-warrant.md) for warrants. But a forced *order* can leave out a whole quorum. If those voters come back after all, and meet nobody who took part, they have the same disks and messages as in a run with no order, where they must go on.
+So their first answer can lack what was saved meanwhile.
 
 ## What is left
 

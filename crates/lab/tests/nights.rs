@@ -218,9 +218,8 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
         let (saves, of) = (saves_since(&played, MORNING_S), voters.len());
         println!("{returning} return, {present} of {of} voters {voters:?}: trains {trains}, saves {saves}");
 
-        // One more than meets every quorum, in case a disk is old. A short list with the founder in it needs the founder.
+        // A short list with the founder in it needs the founder.
         let lacks_steward = of <= 7 && voters.contains(&TWELVE[0]) && !back.contains(&TWELVE[0]);
-        assert!(trains || present <= of - quorum + 1 || lacks_steward, "seed {seed}: they could train");
         assert!(trains && saves || present < quorum, "seed {seed}: they could save");
         for peer in back.iter().filter(|_| !trains) {
             let wait = last(peer, |it| matches!(it, Entry::Waiting { .. })).map(|line| &line.entry);
@@ -270,10 +269,10 @@ fn voters_who_meet_every_quorum_only_with_one_old_disk_tell_no_epoch() {
     assert_eq!(lines_since(&played, 95).find(is_answer), None);
 }
 
-/// The confirmations must pass between groups, and between voters who cannot dial each other.
+/// Thirteen who are away could have been given a warrant.
 #[test]
-fn fourteen_restarted_voters_of_a_large_swarm_let_everybody_train_and_thirteen_do_not() {
-    for (back, trains) in [(14, true), (13, false)] {
+fn twenty_restarted_voters_of_a_large_swarm_let_everybody_train_and_nineteen_do_not() {
+    for (back, trains) in [(20, true), (19, false)] {
         let link = "samples_per_s = 6, up_mbit = 50, latency_ms = 10";
         let text = format!(
             "seed = 1
@@ -292,6 +291,6 @@ fn fourteen_restarted_voters_of_a_large_swarm_let_everybody_train_and_thirteen_d
         let applying = lines_since(&played, 60).filter(|line| matches!(line.entry, Entry::Applied { .. }));
         let count = HashSet::<_>::from_iter(applying.map(|line| &line.peer)).len();
         assert_eq!(count, if trains { 60 + back } else { 0 });
-        assert!(!saves_since(&played, 60));
+        assert_eq!(saves_since(&played, 60), trains);
     }
 }

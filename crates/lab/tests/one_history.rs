@@ -272,9 +272,9 @@ fn a_swarm_that_has_lost_its_quorum_says_so_and_saves_again_after_a_recovery() {
         assert!(played.lines.iter().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Quorum) }));
         assert!(keeps(&played, "a", 25.0));
     }
-    // Five of ten meet every quorum with one to spare, so they wait only their minute for the others.
+    // Five of ten meet every quorum with one to spare, but the other five could have been given a warrant.
     for played in (Story { classes: &[("a", 5, 10.0), ("b", 5, 10.0)], ..story }).play(Some(Limit::NoQuorum)) {
-        assert!(played.lines.iter().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Voters) }));
+        assert!(played.lines.iter().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Quorum) }));
         assert!(keeps(&played, "a", 25.0));
     }
 }

@@ -396,7 +396,7 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
     let (voters, anchor) = (log.voters(), log.newest());
     let remembers = |voter: &&Voter| has_forgotten_since_start(plan, voter) == Some(false);
     if let Some(wait) = lacks_quorum(log, plan)
-        && !could_confirm(log, voters.list().iter().filter(remembers).map(|voter| voter.peer))
+        && !could_confirm(log, plan, voters.list().iter().filter(remembers).map(|voter| voter.peer))
     {
         return Some(wait);
     }

@@ -8,8 +8,7 @@
 //! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them. A majority
 //! need not spare those that have had a quorum since their own start.
 //!
-//! Voters cannot know of a warrant that they have missed. So unless it is forced, `recover` signs none that leaves out
-//! enough voters to confirm.
+//! Voters cannot know of a warrant that they have missed. So those who are absent must be too few to have been given one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use swarmstep_tensor::Hash;
 
 use super::context::Context;
 use super::recent_rounds::Rounds;
-use crate::types::anchor::confirmation::would_know;
+use crate::types::anchor::confirmation::{forgetful_in, would_know};
 use crate::types::anchor::{AnchorLog, Confirmation, Knowledge};
 use crate::types::branch::Rank;
 use crate::types::ids::{Epoch, PeerKey, RoundId};
@@ -37,6 +36,8 @@ struct Received {
     confirmation: Confirmation,
     /// Its round's head, if that round lists this life of this peer.
     head: Option<Rank>,
+    /// The voters in its round that have lost their vote files.
+    forgetful: Vec<PeerKey>,
     at: Time,
 }
 
@@ -70,8 +71,10 @@ impl Confirmations {
             return false;
         }
         let head = entered.plan.seat_of(cx.me.id).map(|_| entered.head.rank());
-        cx.confirmations.received.insert(*voter, Received { confirmation: confirmation.clone(), head, at: cx.now });
-        if would_know(&cx.anchors, &cx.confirmations.known(|it| it.confirmation.round == *round)) {
+        let forgetful = forgetful_in(&cx.anchors, &entered.plan);
+        let received = Received { confirmation: confirmation.clone(), head, forgetful: forgetful.clone(), at: cx.now };
+        cx.confirmations.received.insert(*voter, received);
+        if would_know(&cx.anchors, &cx.confirmations.known(|it| it.confirmation.round == *round), &forgetful) {
             cx.confirmations.round = Some(*round);
         }
         cx.wake_soon();
@@ -87,7 +90,8 @@ impl Confirmations {
     pub fn of_seal(&self, log: &AnchorLog, seal: &Seal) -> Option<(Epoch, Vec<PeerKey>)> {
         let known = self.known(|it| it.head.is_some_and(|head| seal.has_behind_it(head)));
         let reached = known.values().map(|it| it.reached).max()?;
-        would_know(log, &known).then(|| (reached, known.into_keys().collect()))
+        let forgetful = Vec::from_iter(known.keys().flat_map(|voter| self.received[voter].forgetful.iter().copied()));
+        would_know(log, &known, &forgetful).then(|| (reached, known.into_keys().collect()))
     }
 
     fn known(&self, counts: impl Fn(&Received) -> bool) -> BTreeMap<PeerKey, &Knowledge> {

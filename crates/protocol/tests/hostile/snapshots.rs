@@ -73,6 +73,28 @@ fn one_snapshot_saves_no_second_history_with_any_number_of_voters() {
     assert!(saved_apart >= 5, "only {saved_apart} went on without the others");
 }
 
+/// Whether a newcomer beside the first `voters` peers answers with a state that lacks what peer 6 knows to be saved.
+fn misleads_a_newcomer(swarm: &mut Swarm, voters: usize) -> bool {
+    let saved = swarm.peer(6).anchors().saved().expect("it has saved");
+    only(swarm, &Vec::from_iter((0..voters).chain([8])));
+    wait(swarm, 3 * RECOVERY);
+    let told = swarm.peer(8).snapshot();
+    !told.is_held_back && !descends(swarm, &told.tip, &swarm.history[&saved.rank.seal])
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 307")]
+fn a_first_answer_has_what_was_saved_under_a_forced_warrant_whose_signer_has_lost_its_vote_file() {
+    let (mut swarm, online) = (with_voters(3, false), [FIRST, 6, 7]);
+    only(&mut swarm, &online);
+    wait(&mut swarm, RECOVERY);
+    let warrant = warrant(&swarm, &[FIRST], &[FIRST]);
+    give(&mut swarm, FIRST, &warrant);
+    assert!(save(&mut swarm, &online));
+    swarm.restart(FIRST, None);
+    assert!(!misleads_a_newcomer(&mut swarm, 3), "known issue WRONG 307: two of three have confirmed its round");
+}
+
 #[test]
 fn a_restarted_voter_among_few_trains_at_once_and_saves_once_it_is_claimed_or_the_organiser_recovers() {
     for (voters, by_claim) in [(1, true), (2, true), (1, false), (2, false)] {

@@ -324,10 +324,10 @@ fn storms_with_a_warrant_that_is_drafted_early_and_given_late_keep_one_history()
     assert!(warranted > 0);
 }
 
-/// The first shift gets a warrant if `recover` would sign one without `--force`. Then it is off, and the others are back.
+/// The first shift gets a warrant, which takes `--force` unless it has seven voters. Then it is off, and the others are back.
 #[test]
 fn a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has_missed() {
-    for (size, is_recovered) in [(5, false), (6, false), (7, true)] {
+    for (size, needs_no_force) in [(5, false), (6, false), (7, true)] {
         let mut swarm = settled(0, 12);
         assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().voters().list().len() == 12, |_, _| {}));
         let mut peers = Vec::from_iter(0..12);
@@ -337,11 +337,9 @@ fn a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has
         let (first, second) = peers.split_at(size);
         strand(&mut swarm, first);
         let warrant = warrant(&swarm, first, first);
-        assert_ne!(swarm.peer(first[0]).anchors().could_others_confirm(&warrant.signers), is_recovered);
-        if is_recovered {
-            give(&mut swarm, first[0], &warrant);
-            assert!(save(&mut swarm, first));
-        }
+        assert_ne!(swarm.peer(first[0]).anchors().could_others_confirm(&warrant.signers), needs_no_force);
+        give(&mut swarm, first[0], &warrant);
+        assert!(save(&mut swarm, first));
         let checkpoint = saved(&swarm).pop().expect("something is saved").clone();
 
         cut_off(&mut swarm, first);
@@ -350,7 +348,7 @@ fn a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has
         let snapshots = second.iter().map(|&index| swarm.peer(index).snapshot());
         let answering = Vec::from_iter(snapshots.filter(|it| !it.is_held_back));
         assert!(answering.iter().all(|it| descends(&swarm, &it.tip, &checkpoint)), "after a shift of {size}");
-        assert_eq!(answering.is_empty(), is_recovered, "after a shift of {size}");
+        assert!(answering.is_empty(), "after a shift of {size}");
         assert_all_rejoin(&mut swarm);
     }
 }

@@ -15,7 +15,7 @@ use crate::fixtures::{CHARTER, ORGANISER, chunks, closing, explore, sealed};
 use crate::types::anchor::confirmation::would_know;
 use crate::types::anchor::{AnchorLog, Certificate, Knowledge, Lock, Voter, Voters};
 use crate::types::charter::Charter;
-use crate::types::ids::{FileId, RoundId};
+use crate::types::ids::{FileId, PeerKey, RoundId};
 use crate::types::seal::{Ballot, Seal};
 
 const NEVER_STALE: &str = "no round is confirmed that lacks a saved checkpoint";
@@ -62,7 +62,7 @@ enum Rules {
     IgnoresTheSteward,
     TrustsRestartedVoters,
     HasNobodyToSpare,
-    WarrantsAnyBlockingSet,
+    IgnoresMissedWarrants,
     CountsLostFiles,
     StewardHasNobodyToSpare,
 }
@@ -129,8 +129,7 @@ impl Reading {
     fn is_decided(&self, state: &State) -> bool {
         let has_signed = |index: usize| state.machines[index].has_precommitted;
         let signers = Vec::from_iter((0..self.size).filter(|&index| has_signed(index)).map(|index| voter(index).peer));
-        let may_have_warrant = self.log.is_blocking(|peer| signers.contains(peer))
-            && (self.rules == Rules::WarrantsAnyBlockingSet || !self.log.could_others_confirm(&signers));
+        let may_have_warrant = self.log.is_blocking(|peer| signers.contains(peer));
         self.can_decide(&Vec::from_iter(0..self.size), has_signed) || self.recovers && may_have_warrant
     }
 
@@ -181,7 +180,13 @@ impl Reading {
                 Rules::HasNobodyToSpare => {
                     self.log.is_blocking(|peer| known.get(peer).is_some_and(|it| it.newest == self.log.id()))
                 }
-                _ => would_know(&self.log, &known),
+                Rules::IgnoresMissedWarrants => {
+                    let is_absent = |peer: &PeerKey| known.get(peer).is_none_or(|it| it.newest != self.log.id());
+                    self.log.could_others_confirm(&Vec::from_iter(
+                        (0..self.size).map(|it| voter(it).peer).filter(is_absent),
+                    ))
+                }
+                _ => would_know(&self.log, &known, &[]),
             }
         })
     }
@@ -232,10 +237,8 @@ impl Model for Reading {
             Property::always(NEVER_STALE, |model: &Self, state| !(model.is_saved(state) && model.is_confirmed(state))),
             Property::sometimes("a checkpoint is saved", Self::is_saved),
             Property::sometimes("a round is confirmed beside a lock", |model: &Self, state: &State| {
-                // Two voters must both confirm.
-                // A read takes all of three.
-                model.size <= 2 + usize::from(model.is_read)
-                    || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
+                // Of three voters or fewer it may take all.
+                model.size <= 3 || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
             }),
         ]
     }
@@ -273,7 +276,7 @@ fn confirmations_must_not_rest_on_a_lost_vote_file_or_on_one_restarted_voter() {
 }
 
 #[test]
-fn confirmations_meet_every_warrant_that_recover_signs_without_force() {
+fn confirmations_meet_every_warrant_even_a_forced_one() {
     let recovered = |rules, size, has_steward| Reading {
         recovers: true,
         max_old_disks: 0,
@@ -284,7 +287,7 @@ fn confirmations_meet_every_warrant_that_recover_signs_without_force() {
             explore(recovered(Rules::Real, size, has_steward));
         }
     }
-    refute(recovered(Rules::WarrantsAnyBlockingSet, 5, false), NEVER_STALE);
+    refute(recovered(Rules::IgnoresMissedWarrants, 5, false), NEVER_STALE);
     refute(recovered(Rules::HasNobodyToSpare, 4, false), NEVER_STALE);
 }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AnchorId, AnchorLog, Lock, Tier, Voters};
-use crate::types::ids::{Epoch, PeerKey, RoundId};
+use super::{AnchorId, AnchorLog, Lock, Tier, Voter, Voters};
+use crate::types::ids::{Epoch, FileId, PeerKey, RoundId};
 use crate::types::keys::Signature;
+use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 
 /// What one voter knows of the log.
@@ -32,18 +33,42 @@ impl Knowledge {
     }
 }
 
-/// Whether these voters would know of any anchor after the log's newest, though one of them be on an old disk.
-pub(crate) fn would_know(log: &AnchorLog, known: &BTreeMap<PeerKey, &Knowledge>) -> bool {
+/// Whether these voters would know of any anchor after the log's newest, though one of them be on an old disk. The
+/// `forgetful` are there too, and have lost their vote files.
+pub(crate) fn would_know(log: &AnchorLog, known: &BTreeMap<PeerKey, &Knowledge>, forgetful: &[PeerKey]) -> bool {
     let up_to_date = known.iter().filter(|(_, it)| it.newest == log.id());
     let signers = up_to_date.map(|(peer, it)| (*peer, it.is_current));
     let mut successors = known.values().flat_map(|it| &it.next);
-    are_enough(log.voters(), signers.clone(), |counts| log.is_blocking(counts))
-        && successors.all(|next| are_enough(next, signers.clone(), |counts| log.is_blocking_among(next, counts)))
+    miss_nothing(log.voters(), signers.clone(), forgetful, |counts| log.is_blocking(counts))
+        && successors
+            .all(|next| miss_nothing(next, signers.clone(), forgetful, |counts| log.is_blocking_among(next, counts)))
 }
 
-/// Whether these voters could confirm a round, if all of them have just started.
-pub(crate) fn could_confirm(log: &AnchorLog, voters: impl Iterator<Item = PeerKey>) -> bool {
-    are_enough(log.voters(), voters.map(|peer| (peer, false)), |counts| log.is_blocking(counts))
+/// Whether these voters could confirm the round of `plan`, if all of them have just started.
+pub(crate) fn could_confirm(log: &AnchorLog, plan: &Plan, voters: impl Iterator<Item = PeerKey>) -> bool {
+    let (voters, forgetful) = (voters.map(|peer| (peer, false)), forgetful_in(log, plan));
+    miss_nothing(log.voters(), voters, &forgetful, |counts| log.is_blocking(counts))
+}
+
+/// The voters that a roster shows to have just started without their vote files.
+pub(crate) fn forgetful_in(log: &AnchorLog, plan: &Plan) -> Vec<PeerKey> {
+    let file_of = |voter: &Voter| plan.info_of(&voter.peer)?.started?.file;
+    let has_lost_file =
+        |voter: &&Voter| file_of(voter).is_some_and(|file| file != voter.file && file != FileId::UNREAD);
+    log.voters().list().iter().filter(has_lost_file).map(|voter| voter.peer).collect()
+}
+
+/// Whether `voters` [are enough](are_enough), and the absent are too few to have been given a warrant, even a forced one.
+fn miss_nothing(
+    list: &Voters,
+    voters: impl Iterator<Item = (PeerKey, bool)>,
+    forgetful: &[PeerKey],
+    block: impl Fn(&dyn Fn(&PeerKey) -> bool) -> bool,
+) -> bool {
+    let voters = BTreeMap::from_iter(voters);
+    // One that has lost its file may have forgotten a warrant. But among so few, to wait for it is to wait for ever.
+    let is_absent = |peer: &PeerKey| !(voters.contains_key(peer) || list.are_few() && forgetful.contains(peer));
+    !block(&is_absent) && are_enough(list, voters.into_iter(), block)
 }
 
 /// Whether `voters` block without any one of them. Each comes with whether it [is current](Knowledge::is_current), and
@@ -63,6 +88,7 @@ fn are_enough(
 
 impl AnchorLog {
     /// Whether the voters who are not among a warrant's `signers` could confirm a round, if they never heard of it.
+    /// Only releases before protocol 3002 would, but those may still be in the run.
     pub fn could_others_confirm(&self, signers: &[PeerKey]) -> bool {
         let others = self.voters().list().iter().map(|voter| voter.peer).filter(|peer| !signers.contains(peer));
         are_enough(self.voters(), others.map(|peer| (peer, true)), |counts| {
