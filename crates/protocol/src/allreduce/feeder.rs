@@ -232,7 +232,11 @@ impl Feeder {
         let patience = if sound { SILENCE } else { 3 * SILENCE } + slack;
         let stuck = |seat: Seat, lane: &Lane| {
             let held_up = cx.inbound_head_of_line(plan.contact(seat).id);
-            lane.stalled_for(cx) > patience + cx.head_of_line(plan.contact(seat).id)
+            let patience = patience + cx.head_of_line(plan.contact(seat).id);
+            // An owner that has stalled on some other chunk is sent no part, and there may be no lane to compare with.
+            let is_unjudged = lane.left() > 0 && lane.moved_at.is_none() && pace.is_none();
+            lane.stalled_for(cx) > patience
+                || is_unjudged && uplink.stalled_for(cx, plan.contact(seat).id) > 2 * patience
                 || sound
                     && lane.left() > 0
                     && uplink.load_on(cx, plan.contact(seat).id).is_none()

@@ -230,6 +230,9 @@ impl Follower {
                 precommit: votes.and_then(Votes::precommitted).map(precommit),
             };
             resignations::tell(cx, leader, false);
+            if is_unfit_for_fewer_voters(cx, position) {
+                cx.send_anchoring(leader, AnchorMessage::Testimony(position.testimony));
+            }
             if is_in_doubt {
                 cx.send_anchoring(leader, AnchorMessage::InDoubt);
             }
@@ -305,6 +308,14 @@ pub(super) fn is_for_next(cx: &Context, lock: &Lock) -> bool {
 /// Whether the present voters have signed a lock's prevotes.
 pub(super) fn is_genuine(cx: &Context, lock: &Lock) -> bool {
     lock.certificate.is_signed(Phase::Prevote, lock.body.hash(), cx.anchors.voters(), &*cx.signer)
+}
+
+/// Whether a voter has long lacked an update that a quorum has, while a fourth invitation could still unseat other voters.
+fn is_unfit_for_fewer_voters(cx: &Context, position: &Position) -> bool {
+    let (voters, head) = (cx.anchors.voters(), cx.anchors.newest().head);
+    position.testimony.held.is_some_and(|held| held.closed < head.closed)
+        && position.replica.behind_for(cx).is_some_and(|time| time > SILENCE)
+        && !(voters.are_few() || voters.have_one_place_each())
 }
 
 /// Whether both a peer's state and its tip descend from `seal`.

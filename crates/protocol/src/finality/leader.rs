@@ -285,16 +285,18 @@ impl Leader {
     }
 
     /// Whether a quorum of these voters is new, or able to vote now. It may not be when a fourth invitation takes the
-    /// places of the other machines, and then the present voters had better go on. So that takes one more than a quorum.
+    /// places of the other machines, and then the present voters had better go on. So that takes one more than a quorum,
+    /// and none counts who is stuck behind the others: it is able to vote only until the next seal.
     fn could_anchor(&self, cx: &Context, next: &Voters) -> bool {
-        let (mut unable, mut unseats) = (0, false);
+        let (mut unable, mut stuck, mut unseats) = (0, 0, false);
         for (voter, report) in cx.anchors.voters().list().iter().zip(self.voting(cx)) {
             let is_able = report.is_some() && !self.has_resigned(cx, &voter.peer);
             let is_kept = next.get(&voter.peer).is_some();
             unable += usize::from(is_kept && !is_able);
+            stuck += usize::from(is_kept && is_able && cx.witnesses.lacks_anchored_head(cx, &voter.peer));
             unseats |= is_able && !is_kept;
         }
-        next.list().len() - unable >= next.quorum() + usize::from(unseats)
+        next.list().len() - unable >= next.quorum() + if unseats { 1 + stuck } else { 0 }
     }
 
     /// The next voters and the consents that they take, if a handover is due. While one that brings in an invitation has

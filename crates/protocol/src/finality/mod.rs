@@ -46,7 +46,7 @@ use crate::types::ids::{Contact, FileId, PeerId, PeerKey};
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::wire::action::JobId;
-use crate::wire::message::{Call, Report, Resigned};
+use crate::wire::message::{Call, Report, Resigned, Testimony};
 
 /// Where a peer stands in its round, as far as making anchors goes.
 pub(crate) struct Position<'a> {
@@ -61,6 +61,8 @@ pub(crate) struct Position<'a> {
     pub at_rest: bool,
     /// Whether it has been asked to leave, and stays only while its vote is needed.
     pub is_leaving: bool,
+    /// What it would say as a witness.
+    pub testimony: Testimony,
 }
 
 /// One peer's part in making anchors.

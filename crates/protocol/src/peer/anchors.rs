@@ -32,6 +32,7 @@ impl Peer {
         if may_vote && works {
             self.confirm_round();
         }
+        let testimony = self.testimony();
         let position = self.round.as_ref().filter(|_| works).map(|round| Position {
             plan: &round.plan,
             head: &round.parent,
@@ -40,6 +41,7 @@ impl Peer {
             may_vote,
             at_rest: !round.is_running(&self.cx),
             is_leaving: matches!(self.life, Life::Resigning { .. }),
+            testimony,
         });
         if let Some(anchor) = self.anchoring.advance(&mut self.cx, position.as_ref()) {
             self.note_made(&anchor);

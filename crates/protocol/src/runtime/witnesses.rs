@@ -92,6 +92,12 @@ impl Witnesses {
         self.testimonies(cx).filter_map(|(_, testimony)| testimony.held)
     }
 
+    /// Whether a voter has just said that it has yet to apply an update of the anchored head's.
+    pub fn lacks_anchored_head(&self, cx: &Context, voter: &PeerKey) -> bool {
+        let said = self.said.get(voter).filter(|(at, _)| cx.now - *at < IN_TOUCH_FOR);
+        said.is_some_and(|(_, it)| it.held.is_some_and(|held| held.closed < cx.anchors.newest().head.closed))
+    }
+
     /// The guard that this peer has seen the reason for.
     pub fn own_guard(&self, cx: &Context) -> Guard {
         let is_recent = |at: Option<Time>| at.is_some_and(|at| cx.now - at < GUARD_FOR);

@@ -227,6 +227,12 @@ impl Uplink {
         }
     }
 
+    /// How long `peer` has owed an acknowledgement, if it has stalled.
+    pub fn stalled_for(&self, cx: &Context, peer: PeerId) -> Duration {
+        let stalled = self.flights.get(&peer).filter(|_| self.load_on(cx, peer).is_none());
+        stalled.map(|flights| cx.since(flights.oldest)).unwrap_or_default()
+    }
+
     /// Whether `peer` may be sent another chunk.
     pub fn is_open_to(&self, cx: &Context, peer: PeerId) -> bool {
         let is_each_slow = self.breadth.is_wide() && self.expected(cx) > self.window_time();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{FakePasses, InvitationId, Passes, PeerKey, Traffic, Work};
+use swarmstep_protocol::{Charter, FakePasses, InvitationId, Passes, PeerKey, Traffic, VERSION, Work};
 
 use crate::RECOVERY;
 use crate::histories::Paced;
@@ -44,7 +44,11 @@ fn saves(swarm: &mut Swarm) -> bool {
 
 /// The fourth invitation comes after 60 s. Ten vote until then.
 fn of_three_invitations() -> Swarm {
-    let swarm = Swarm::of(0, charter(), FOURTH + 1, |_| Box::new(Paced(Duration::from_secs(2))));
+    of_three_invitations_under(charter())
+}
+
+fn of_three_invitations_under(charter: Charter) -> Swarm {
+    let swarm = Swarm::of(0, charter, FOURTH + 1, |_| Box::new(Paced(Duration::from_secs(2))));
     let mut swarm = swarm.with_passes(Arc::new(FirstIsShared));
     swarm.freeze(FOURTH, Duration::from_secs(60));
     wait(&mut swarm, Duration::from_secs(40));
@@ -82,20 +86,24 @@ fn a_fourth_invitation_waits_until_all_four_can_vote_and_the_absent_are_replaced
     assert!(swarm.run(RECOVERY, |swarm| voters(swarm) == 4, |_, _| {}), "the handover is only put off");
 }
 
+/// Who leads each round follows from the charter's hash, so each version is another play.
 #[test]
-#[should_panic(expected = "known issue HANG 309")]
 fn saving_goes_on_if_the_fourth_invitation_comes_while_a_voter_that_gets_no_updates_has_its_seat() {
-    let mut swarm = of_three_invitations();
-    let is_bulk = |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update);
-    swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(it.to == SHARED && is_bulk(it))));
-    wait(&mut swarm, Duration::from_secs(50));
-    (4..6).for_each(|index| swarm.freeze(index, AWAY));
-    let went_on = saves(&mut swarm) && saves(&mut swarm);
-    let voted = voters(&swarm);
-    swarm.tamper = Box::new(Some);
-    wait(&mut swarm, AWAY);
-    assert!(saves(&mut swarm), "everybody is back");
-    assert!(went_on, "known issue HANG 309: eight of eleven were in step, and {voted} voted");
+    for version in 3000..=VERSION {
+        let mut charter = charter();
+        charter.clauses.version = version;
+        let mut swarm = of_three_invitations_under(charter);
+        let is_bulk = |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update);
+        swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(it.to == SHARED && is_bulk(it))));
+        wait(&mut swarm, Duration::from_secs(50));
+        (4..6).for_each(|index| swarm.freeze(index, AWAY));
+        let went_on = saves(&mut swarm) && saves(&mut swarm);
+        let voted = voters(&swarm);
+        swarm.tamper = Box::new(Some);
+        wait(&mut swarm, AWAY);
+        assert!(saves(&mut swarm), "everybody is back");
+        assert!(went_on && voted > 4, "version {version}: eight of eleven were in step, and {voted} voted");
+    }
 }
 
 #[test]
