@@ -1,7 +1,6 @@
 # LOST 7: old disks vote before they have caught up
 
-**Narrowed.** A copied or restored folder has no vote, and one snapshot of a whole disk saves no second history, unless it has an unused claim. More snapshots than a quorum bears still can.
-Two scripts in `outside/bugs/open` show the first two cases of what is left.
+**Narrowed.** A copied or restored folder has no vote. One snapshot of a whole disk saves no second history, and no loop is told `backed` or `ended` on its word. More snapshots than a quorum bears still can.
 
 ## How it showed
 
@@ -80,12 +79,23 @@ A quorum in doubt now counts only while the doubt lasts, for warrants and for co
 
 While the first peer awaited a claim, `export` said to start more peers, and `recover` that nothing was needed. Both now name `claim`.
 
-The same test showed the first two cases below on real peers. Rolling upgrades of two and three peers held, and so did 18 evenings on which three to nine peers left in a random order.
+The same test showed the next two cases on real peers. Rolling upgrades of two and three peers held, and so did 18 evenings on which three to nine peers left in a random order.
+
+### The permit, and answers in doubt
+
+- **A snapshot between `init` or `claim` and the next start had the permit too,** and saved a second history. The file now only names a token in the machine's shared memory, which the start uses up (`disk/permit.rs`). No image of a disk has that.
+  A reboot loses the token, and another container or Windows never sees it. So `claim` also works on a peer that is running, which takes only a word that has come since its start.
+- **A voter in doubt let loops be told `backed` and `ended`** of a state that lacked what was saved. It now answers each poll with "I may have voted for anything", and its leader gives a floor that is under no seal.
+  Neither is a new message, so older peers draw the right conclusion too. The end waits for such a read: see [WRONG 295](wrong-295-end-is-told-after-a-resume.md).
+
+The tests are `a_snapshot_brings_no_claim_back_that_has_been_used`, `beside_a_voter_in_doubt_no_read_passes_and_no_end_is_told_until_it_is_claimed`, and `test_a_first_peer_that_restarts_alone_is_backed_once_it_is_claimed_while_it_runs`.
+The cost is [HANG 420](hang-420-restart-awaits-a-claim.md).
 
 ## What is left
 
-- **A voter in doubt still answers,** so that training need not wait. On a snapshot it and one other can call epochs backed that lack what was saved. None of those is saved, and the two logs conflict until `recover --force`.
-- **A snapshot with an unused permit:** one that was taken between `init` or `claim` and the next start, or before a forced order or warrant that a stale peer then brings again. So does a snapshot with its memory.
+- **A voter in doubt still trains,** so that a reboot stops nobody's work. On a snapshot the first answers beside it lack what was saved, and so can the `backed` of `status`, which asks nobody.
+  None of that is saved, and the two logs conflict until `recover --force`. The expected failure is in `snapshots.rs`.
+- **A snapshot from before a forced order or warrant,** which a stale peer then brings again, is free of doubt. So is a snapshot with its memory.
 - A run at protocol 3000 has no doubt until it is upgraded.
 
 **A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot

@@ -1,6 +1,6 @@
 # WRONG 295: a trainer is told of an end that has been taken back
 
-**Open.** No fix has been tried.
+**Fixed.** A peer asks the voters before it tells of the end, and after a sleep it goes by no earlier word.
 
 ## How it showed
 
@@ -9,12 +9,18 @@ The machine woke with no network for 8 s, and its loop was told `ended` at epoch
 
 ## Cause
 
-`look_for_finish` (`crates/protocol/src/peer/finish.rs`) believes an anchor from before the sleep.
+`look_for_finish` (`crates/protocol/src/peer/finish.rs`) believed an anchor from before the sleep.
+
+## Fix
+
+A peer that holds the last state makes the read that `backed` makes. It does so before the 4 s for which all stay, so trainers that end together can still leave.
+One that is a moment late, and finds no quorum any more, goes by its anchor. But a sleep of over 4 s voids both. The peer then needs a quorum's word, or a seat beside the steward of two.
 
 ## Tests
 
-`a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end`, in `crates/protocol/tests/hostile/amendments.rs`, is expected to fail.
+`a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end`, and `a_peer_that_slept_through_the_end_is_told_of_it_beside_the_steward…` for the other side, in `crates/protocol/tests/hostile/amendments.rs`.
 
-## What is left
+## Cost, and what is left
 
-Ask the voters before telling, as `backed` does. Trainers that end together must then still be able to leave.
+A trainer that sleeps through the end, and wakes when the first peer and the other voters have left, waits and says why. A run that is resumed within the 4 s can still lose a trainer that is cut off just then.
+A closed run's peers do not wait for an answer, since nobody stays to give one.

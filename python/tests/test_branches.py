@@ -7,7 +7,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from runs import COMMAND, PATIENCE_S, KnownIssue, command, wait_until
+from runs import COMMAND, PATIENCE_S, command, wait_until
 from swarmstep import member
 
 
@@ -28,6 +28,7 @@ def test_discarded_epochs_are_told_even_to_a_loop_that_shows_no_progress(office,
     first.close()
     # The only voter comes back on another port, and has forgotten where the other is.
     (office.first_folder / "addresses").unlink(missing_ok=True)
+    command("claim", "--dir", office.first_folder)
     winner = office.first(**elsewhere())
     train(loser, lambda: loser.epoch >= 3)
     train(winner, lambda: winner.epoch >= 6)
@@ -272,3 +273,13 @@ def test_a_first_peer_that_restarts_alone_says_that_it_saves_once_it_is_claimed(
     assert "may then seat more voters" in command("claim", "--dir", first.folder)
     first = office.first(listen=address, public_address=address)
     train(first, lambda: first.saved is not None)
+
+
+def test_a_first_peer_that_restarts_alone_is_backed_once_it_is_claimed_while_it_runs(office):
+    office.init(1)
+    office.first().close()
+    first = office.first()
+    train(first, lambda: first.backed or any(it["kind"] == "awaits_claim" for it in first.status()["warnings"]))
+    assert not first.backed
+    assert "may now seat more voters" in command("claim", "--dir", first.folder)
+    train(first, lambda: first.backed)

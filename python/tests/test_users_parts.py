@@ -8,7 +8,7 @@ import swarmstep
 import torch
 import transformers
 from accelerate.state import AcceleratorState, GradientState
-from runs import ON_LOOPBACK
+from runs import ON_LOOPBACK, command
 from test_frameworks import BATCH, DATA, Accelerator, Job, LightningTrainer, Module, Trainer, begin, llama
 from torch.utils.data import DataLoader, RandomSampler, SequentialSampler, default_collate
 
@@ -192,6 +192,7 @@ def test_lightning_stops_at_the_runs_end_whatever_its_minimums_and_if_it_starts_
         (trainer := programs.lightning(max_epochs=-1, **minimums)).fit(Module(Job(office, 0)), DataLoader(DATA, BATCH))
         with trainer.swarm as swarm:
             assert swarm.ended
+        command("claim", "--dir", swarm.folder)
 
 
 def test_an_optimizer_that_maximizes_or_holds_a_group_still_or_has_a_hook_is_refused(office, programs):

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use swarmstep_node::disk::{IDENTITY_FILE, claim, vouch};
+use swarmstep_node::disk::{FolderError, IDENTITY_FILE, claim, vouch, vouch_for_running};
 use swarmstep_node::office::{KEY_FILE, Office};
 
 use crate::Failure;
@@ -18,7 +18,7 @@ const CAUTION: &str = "A folder that was copied or restored has lost its vote, s
 #[derive(Args)]
 #[command(after_help = CAUTION)]
 pub struct Command {
-    /// The folder, whose peer must not be running
+    /// The folder. If it was moved, its peer must not be running
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
 }
@@ -34,12 +34,19 @@ impl Command {
                 return Ok(ExitCode::SUCCESS);
             }
         }
-        match (claim(&self.dir)?, vouch(&self.dir)?) {
+        let has_vote_again = match claim(&self.dir) {
+            Err(FolderError::InUse(_)) if vouch_for_running(&self.dir)? => {
+                println!("{dir} is taken to be its peer's newest folder. That peer may now seat more voters.");
+                return Ok(ExitCode::SUCCESS);
+            }
+            claimed => claimed?,
+        };
+        match (has_vote_again, vouch(&self.dir)?) {
             (true, _) => {
                 println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder.")
             }
             (_, true) => println!(
-                "{dir} is taken to be its peer's newest folder. Start that peer: it may then seat more voters."
+                "{dir} is taken to be its peer's newest folder. Start that peer before this machine restarts: it may then seat more voters."
             ),
             _ => println!("{dir} has no vote to claim: it has lost none by being copied. Nothing was changed."),
         }

@@ -11,6 +11,9 @@ use swarmstep_tensor::Hash;
 pub enum FolderError {
     #[error("the folder {0} is in use by another peer: give this one its own, with --dir DIR or in Python folder=DIR")]
     InUse(PathBuf),
+    /// See [`vouch`](super::vouch).
+    #[error("this machine cannot keep a claim until the next start: start the peer in {}, and claim it again while it runs", .0.display())]
+    NoMemoryForClaim(PathBuf),
     #[error("the folder {folder} belongs to another run ({name}, {run:.8}): give this run a folder of its own")]
     AnotherRun { folder: PathBuf, name: String, run: Hash },
     #[error("{0} is there already, and would be written over: move it, or name a new or empty folder")]

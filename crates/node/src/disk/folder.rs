@@ -96,12 +96,23 @@ pub fn while_idle<T>(
 /// word, since it is not one of fewer than three voters.
 pub fn vouch(folder: &Path) -> Result<bool, FolderError> {
     let _lock = lock(folder, folder.join(IDENTITY_FILE).exists())?;
+    if !is_of_few_voters(folder)? {
+        return Ok(false);
+    }
+    permit::grant(folder)?.then_some(true).ok_or_else(|| FolderError::NoMemoryForClaim(folder.into()))
+}
+
+/// The same for a peer that is running. False if it has not taken the word, which it does only if it waits for one.
+pub fn vouch_for_running(folder: &Path) -> Result<bool, FolderError> {
+    Ok(is_of_few_voters(folder)? && permit::offer(folder)?)
+}
+
+fn is_of_few_voters(folder: &Path) -> Result<bool, FolderError> {
     let ((Some(votes), handovers), Some(identity)) = (read_votes(folder)?, read_identity(folder)?) else {
         return Ok(false);
     };
     let voters = handovers.iter().max_by_key(|handover| handover.body.id).and_then(|last| last.body.voters.as_ref());
-    let is_needed = voters.map_or(votes.is_only_voters(), |it| !it.can_save() && it.get(&identity.key()).is_some());
-    if is_needed { permit::grant(folder).map(|()| true) } else { Ok(false) }
+    Ok(voters.map_or(votes.is_only_voters(), |it| !it.can_save() && it.get(&identity.key()).is_some()))
 }
 
 /// The charter of the run that `folder` belongs to, if it belongs to one.

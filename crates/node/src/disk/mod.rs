@@ -20,7 +20,8 @@
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
 //! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next, and each anchor that changed the voters |
 //! | `votes.place` | where the newest vote file was written, which shows an older one that is moved back |
-//! | `claimed` | nothing; from `init` or `claim` until the next start, which may then seat enough voters to save |
+//! | `claimed` | the name of a token in memory; from `init` or `claim` until the next start, which may then seat enough voters to save |
+//! | `claimed.now` | nothing; from a `claim` of a running peer until that has seen it |
 //! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
 mod addresses;
@@ -43,7 +44,7 @@ mod old_folder;
 mod original;
 mod outer_mark;
 mod page;
-mod permit;
+pub(crate) mod permit;
 mod place;
 mod room;
 mod seal_log;
@@ -66,7 +67,7 @@ pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation, refuse_anothers};
 pub use folder::{
     IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
-    vouch, while_idle,
+    vouch, vouch_for_running, while_idle,
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;

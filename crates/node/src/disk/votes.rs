@@ -40,7 +40,7 @@ pub fn make_founder(folder: &Path) -> Result<(), FolderError> {
         return Ok(());
     }
     write_here(folder, &VoteFile::founders())?;
-    permit::grant(folder)
+    permit::grant(folder).map(drop)
 }
 
 /// The same, in a new folder that is likely to be copied to another machine. Where that would leave no trace, the folder
@@ -51,7 +51,7 @@ pub fn make_portable_founder(folder: &Path) -> Result<bool, FolderError> {
         true => write_here(folder, &VoteFile::founders())?,
         false => _ = write_file(folder, &VoteFile::founders(), |_| Home::Nowhere)?,
     }
-    permit::grant(folder).map(|()| shows_copies)
+    permit::grant(folder).map(|_| shows_copies)
 }
 
 fn write_here(folder: &Path, votes: &VoteFile) -> Result<(), FolderError> {

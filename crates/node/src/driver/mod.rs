@@ -42,6 +42,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 const LATE: Duration = Duration::from_millis(250);
 /// If the wall clock gains more than this on the boot clock between two ticks, the machine may have been paused.
 const CLOCK_JUMP: Duration = Duration::from_millis(500);
+const LOOK_FOR_CLAIM_EVERY: Duration = Duration::from_millis(500);
 /// How long a peer that wakes late reads its sockets before it judges who has been silent.
 const CATCH_UP: Duration = Duration::from_millis(50);
 /// A flood of events holds up a tick no longer than this many take.
@@ -62,6 +63,7 @@ pub(crate) struct Driver {
     rendezvous: Rendezvous,
     clock: Clock,
     ticked_at: Moment,
+    looked_for_claim_at: Time,
     observer: Box<dyn Observer>,
     counters: Arc<Counters>,
     /// Changes once, when the user asks the peer to leave.
@@ -179,6 +181,7 @@ impl Driver {
             rendezvous,
             clock,
             ticked_at: Moment::now(),
+            looked_for_claim_at: clock.now(),
             observer,
             counters: counters.clone(),
             leave,
@@ -307,6 +310,10 @@ impl Driver {
             self.cause = Some(cause);
             self.peer.handle(now, Event::Leave);
             self.perform_actions();
+        }
+        if self.peer.is_in_doubt() && now - self.looked_for_claim_at >= LOOK_FOR_CLAIM_EVERY {
+            self.looked_for_claim_at = now;
+            self.storage.files.submit(storage::Task::LookForClaim);
         }
         if let Some(paperwork) = self.watcher.paperwork(now) {
             self.storage.files.submit(storage::Task::Paperwork(paperwork));

@@ -24,6 +24,7 @@ pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Page>, checkpoint: bool },
     Load(JobId, Seal),
     List(JobId),
+    LookForClaim,
     KeepFirstWeights(Vec<Chunk>),
     Delete(Hash),
     Log(Vec<Seal>),
@@ -132,6 +133,11 @@ impl Storage {
                 let output = states.list().ok().map(|seals| seals.into_iter().map(Payload::hollow).collect());
                 reports.send(Ok(Event::Finished { job, output }));
             }
+            Task::LookForClaim => {
+                if disk::permit::take_offer(&path) {
+                    reports.send(Ok(Event::Claimed));
+                }
+            }
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
             Task::Delete(seal) => {
@@ -161,7 +167,7 @@ impl Storage {
 /// Folds a task into a waiting one of its kind, if it is of those that come whether or not the last is done. Each takes
 /// a sync or more, so on a slow disk they would pile up, and keep the states waiting for ever longer.
 fn merge(waiting: &mut VecDeque<Task>, task: Task) -> Option<Task> {
-    if !matches!(task, Task::Log(_) | Task::Remember(_) | Task::RememberNorms(_) | Task::Paperwork(_)) {
+    if !matches!(task, Task::Log(_) | Task::Remember(_) | Task::RememberNorms(_) | Task::Paperwork(_) | Task::LookForClaim) {
         return Some(task);
     }
     match (waiting.iter_mut().rfind(|it| discriminant(*it) == discriminant(&task)), task) {
@@ -169,6 +175,7 @@ fn merge(waiting: &mut VecDeque<Task>, task: Task) -> Option<Task> {
         (Some(Task::Remember(addresses)), Task::Remember(later)) => *addresses = later,
         (Some(Task::RememberNorms(norms)), Task::RememberNorms(later)) => *norms = later,
         (Some(Task::Paperwork(paperwork)), Task::Paperwork(later)) => paperwork.update(later),
+        (Some(Task::LookForClaim), Task::LookForClaim) => {}
         (_, task) => return Some(task),
     }
     None

@@ -283,6 +283,10 @@ pub enum Warning {
     },
     /// It has restarted as one of fewer than three voters, and seats no more until its folder is claimed.
     AwaitsClaim,
+    /// Another peer [awaits a claim](Self::AwaitsClaim), so this one cannot learn what has been saved.
+    VoterInDoubt,
+    /// It has slept, and no quorum has said since that the run is still over.
+    EndUnconfirmed,
     /// It has lately met a peer whose anchors conflict with its own.
     Conflict,
     /// It holds checkpoints that may have been saved, and that the run has gone on without.
@@ -404,10 +408,18 @@ impl fmt::Display for Warning {
                 }
             ),
             Self::AwaitsClaim => f.write_str(
-                "no checkpoint can be saved yet, as this peer has restarted with fewer than three voters and cannot tell \
-                 whether its disk is an old one. If it has not gone back to a snapshot or a backup, stop it, run \
-                 swarmstep claim --dir with its folder, and start it again. Or the organiser can run swarmstep recover \
-                 --force. Training goes on meanwhile",
+                "no checkpoint can be saved yet, and no loop is told backed or ended, as this peer has restarted with \
+                 fewer than three voters and cannot tell whether its disk is an old one. If it has not gone back to a \
+                 snapshot or a backup, leave it running and run swarmstep claim --dir with its folder. Or the \
+                 organiser can run swarmstep recover --force. Training goes on meanwhile",
+            ),
+            Self::VoterInDoubt => f.write_str(
+                "no loop is told backed or ended yet, as the only voter, or the first peer among two, has restarted and \
+                 cannot tell whether its disk is an old one: ask the organiser to run swarmstep claim on its folder",
+            ),
+            Self::EndUnconfirmed => f.write_str(
+                "the run had ended, but may have been resumed while this machine slept, so this peer waits for a quorum \
+                 of the voters: check its connection. If they have all left, stop it and ask the organiser for the export",
             ),
             Self::Conflict => f.write_str(
                 "another peer's anchors conflict with this one's, so the run has two histories that will not merge, as \

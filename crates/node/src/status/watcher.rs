@@ -396,6 +396,10 @@ impl Watcher {
         let are_enough = peer.round.is_some_and(|round| round.heads as usize >= HOLDERS_TO_SAVE);
         let claim = (peer.is_in_doubt && (are_enough || self.present.warnings.contains(&Some(Warning::AwaitsClaim))))
             .then_some(Warning::AwaitsClaim);
+        let doubt = if peer.is_in_doubt { Warning::AwaitsClaim } else { Warning::VoterInDoubt };
+        let claim = claim
+            .or(peer.has_met_doubt.then_some(doubt))
+            .or(peer.is_end_unconfirmed.then_some(Warning::EndUnconfirmed));
         if let Some(warning) = claim.filter(|_| !self.present.warnings.contains(&claim)) {
             warn!("{warning}");
         }

@@ -2,7 +2,8 @@
 //!
 //! A sole voter needs nobody's vote to seat others, and nor does the steward of two. Those others may then have saved, and no
 //! present voter need have heard of it. If its disk goes back to a snapshot, nothing shows that. So after a start such a
-//! voter is *in doubt*: it goes on voting, but keeps the voters too few to save anything, until a person vouches for it.
+//! voter is *in doubt*: it goes on voting, but until a person vouches for it, it keeps the voters too few to save anything,
+//! and answers no read.
 
 use super::Position;
 use crate::runtime::context::Context;
@@ -19,6 +20,10 @@ pub(super) struct Doubt {
 impl Doubt {
     pub fn new(is_claimed: bool) -> Self {
         Self { is_lifted: is_claimed, is_current: false }
+    }
+
+    pub fn on_claimed(&mut self) {
+        self.is_lifted = true;
     }
 
     pub fn holds(&self, cx: &Context) -> bool {

@@ -111,6 +111,10 @@ impl Anchoring {
         self.follower.doubt.holds(cx)
     }
 
+    pub fn on_claimed(&mut self) {
+        self.follower.doubt.on_claimed();
+    }
+
     /// Whether a quorum has shown, since its start, that its disk is not an old one.
     pub fn is_current(&self, cx: &Context) -> bool {
         self.follower.doubt.is_current && !self.is_in_doubt(cx)
@@ -128,7 +132,10 @@ impl Anchoring {
 
     /// What it answers to a poll.
     pub fn recollection(&self, cx: &Context) -> Recollection {
-        cx.anchors.recollection(self.file.id(), self.file.votes().lock())
+        match self.is_in_doubt(cx) {
+            true => Recollection::in_doubt(self.file.id()),
+            false => cx.anchors.recollection(self.file.id(), self.file.votes().lock()),
+        }
     }
 
     /// The leader to which it reports, if it does.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use crate::runtime::context::Context;
-use crate::types::anchor::{Floor, Recollection};
+use crate::types::anchor::{Floor, Recollection, Voter};
 use crate::types::ids::{Contact, PeerId, PeerKey};
 use crate::types::time::{Time, ms};
 use crate::wire::message::{AnchorMessage, Hop, Read};
@@ -20,6 +20,8 @@ pub const READ_PATIENCE: Duration = ms(2000);
 /// A question that has had no answer for this long is followed by another, since the leaders may have changed.
 const RETRY: Duration = ms(300);
 const MAX_QUESTIONS: usize = 1024;
+/// The number of the question that a peer asks for itself at the run's end. No user's gets so high.
+const AT_THE_END: u64 = u64::MAX;
 
 struct Question {
     from: PeerId,
@@ -43,6 +45,10 @@ pub(crate) struct Reads {
     polled: BTreeMap<PeerKey, (u64, Recollection)>,
     /// The user's last question that has been answered.
     pub answered: Option<(u64, Floor)>,
+    /// The last answer to [`Self::ask_at_the_end`].
+    pub at_the_end: Option<Floor>,
+    /// Whether the last answer to either was that a voter is in doubt.
+    pub has_met_doubt: bool,
 }
 
 impl Reads {
@@ -51,6 +57,16 @@ impl Reads {
         if self.questions.len() < MAX_QUESTIONS {
             self.questions.push(Question { from, theirs, hop, ours, at: cx.now });
         }
+    }
+
+    pub fn ask_at_the_end(&mut self, cx: &mut Context) {
+        self.on_ask(cx, cx.me.id, AT_THE_END, Hop::Reader);
+    }
+
+    /// Drops that answer, and any that is on its way.
+    pub fn forget_the_end(&mut self) {
+        self.questions.retain(|it| (it.hop, it.theirs) != (Hop::Reader, AT_THE_END));
+        self.at_the_end = None;
     }
 
     pub fn on_polled(&mut self, cx: &Context, from: PeerKey, number: u64, recollection: Recollection) {
@@ -67,8 +83,12 @@ impl Reads {
         }
         for Question { from, theirs, hop, .. } in self.questions.extract_if(.., |it| it.ours <= number) {
             match hop {
+                Hop::Reader if theirs == AT_THE_END => self.at_the_end = Some(floor),
                 Hop::Reader => self.answered = Some((theirs, floor)),
                 _ => cx.send_anchoring(from.into(), AnchorMessage::Read(theirs, Read::Answer(floor))),
+            }
+            if hop == Hop::Reader {
+                self.has_met_doubt = floor == Floor::unknown();
             }
         }
     }
@@ -92,11 +112,14 @@ impl Reads {
     fn last_answered_poll(&self, cx: &Context) -> Option<(u64, Floor)> {
         let numbers = BTreeSet::from_iter(self.polled.values().map(|(number, _)| *number));
         numbers.into_iter().rev().find_map(|number| {
-            let floor = cx.anchors.floor_by(|voter| {
+            let said = |voter: &Voter| {
                 let (answered, recollection) = self.polled.get(&voter.peer)?;
                 (*answered >= number && !cx.passes.knows_revoked(voter.invitation)).then_some(*recollection)
-            });
-            Some((number, floor?))
+            };
+            let is_in_doubt = |voter: &Voter| said(voter) == Some(Recollection::in_doubt(voter.file));
+            let voters = cx.anchors.voters();
+            let unknown = (!voters.can_save() && voters.list().iter().any(is_in_doubt)).then(Floor::unknown);
+            Some((number, cx.anchors.floor_by(said).or(unknown)?))
         })
     }
 

@@ -6,7 +6,9 @@ use super::Peer;
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::charter::{Charter, Halt};
 use crate::types::ids::BytesPerSecond;
+use crate::types::plan::Plan;
 use crate::types::time::{Time, ms};
+use crate::types::timing::HEARTBEAT;
 
 /// The last checkpoint is given this long to be saved, besides the time to write it. Disks may be full.
 const SAVING_PATIENCE: Duration = ms(60_000);
@@ -34,15 +36,63 @@ pub enum Finish {
 pub(super) struct Finishing {
     ended_at: Option<Time>,
     settled_at: Option<Time>,
+    asked_at: Option<Time>,
+    /// See [`Snapshot::is_end_unconfirmed`](crate::Snapshot::is_end_unconfirmed).
+    pub is_unconfirmed: bool,
     pub finish: Option<Finish>,
 }
 
+/// Whether a peer may have slept through a resume. A shorter pause than [`LINGER`] only delays the telling as that does.
+#[derive(Default)]
+pub(super) struct Sleep {
+    looked_at: Option<Time>,
+    /// Whether it has slept since it was last with those who would know.
+    is_out_of_date: bool,
+}
+
 impl Peer {
+    pub(super) fn on_long_sleep(&mut self) {
+        (self.sleep.is_out_of_date, self.finishing) = (true, Finishing::default());
+        self.anchoring.reads.forget_the_end();
+    }
+
+    fn look_for_sleep(&mut self) {
+        let (cx, now) = (&self.cx, self.cx.now);
+        // No anchor is made without the steward of two, which is all that is left of a swarm that has gone home.
+        let steward = cx.anchors.steward().filter(|it| *it != cx.me.id.key && !cx.anchors.voters().can_save());
+        let is_with = |steward, plan: &Plan| {
+            plan.info_of(&steward).is_some() && plan.seat_of(cx.me.id).is_some_and(|it| plan.info(it).wakes == cx.wakes)
+        };
+        let is_with_steward = steward.zip(self.round.as_ref()).is_some_and(|(it, round)| is_with(it, &round.plan));
+        self.sleep.is_out_of_date &= !(self.replica.assurance.has_quorum || is_with_steward);
+        if self.sleep.looked_at.replace(now).is_some_and(|at| now - at > LINGER) {
+            self.on_long_sleep();
+        }
+    }
+
+    /// Whether the tip has all that is saved, by the voters' word since it ended the run. It asks until they say so.
+    fn ask_about_the_end(&mut self) -> Option<bool> {
+        let (cx, reads) = (&mut self.cx, &mut self.anchoring.reads);
+        if cx.charter.go_on_alone || !cx.charter.speaks_3001() {
+            return cx.charter.go_on_alone.then_some(true);
+        }
+        let has_all = reads.at_the_end.map(|floor| floor.is_under(self.replica.tip()));
+        if has_all != Some(true) && self.finishing.asked_at.is_none_or(|at| cx.now - at >= HEARTBEAT) {
+            self.finishing.asked_at = Some(cx.now);
+            reads.ask_at_the_end(cx);
+        }
+        has_all
+    }
+
     pub(super) fn look_for_finish(&mut self) {
-        let (cx, tip) = (&self.cx, self.replica.tip());
+        self.look_for_sleep();
+        let tip = self.replica.tip();
         if tip.halt() < Some(Halt::Ended) || self.replica.shown().is_none_or(|held| held.seal.hash() != tip.hash()) {
+            self.anchoring.reads.forget_the_end();
             return self.finishing = Finishing::default();
         }
+        let has_all_saved = self.ask_about_the_end();
+        let (cx, tip) = (&self.cx, self.replica.tip());
         let (anchor, voters) = (cx.anchors.newest(), cx.anchors.voters());
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         let waited = cx.since(*self.finishing.ended_at.get_or_insert(cx.now));
@@ -62,10 +112,16 @@ impl Peer {
             || has_waited && (is_last || is_closed);
         // An amendment that is on its way into a seal may let the run go on.
         let is_settled = is_settled && tip.course().amendments().includes(cx.anchors.amendments());
+        // Voters leave once they are told, so a peer that is a moment late may find no quorum to ask.
+        let may_go_by_anchor =
+            !self.sleep.is_out_of_date && !(cx.charter.speaks_3001() && self.replica.assurance.has_quorum);
+        let is_confirmed = has_all_saved.unwrap_or(may_go_by_anchor) || is_closed;
+        self.finishing.is_unconfirmed = is_settled && !is_confirmed && has_all_saved.is_none() && waited > LINGER;
+        let is_settled = is_settled && is_confirmed;
         let since = self.finishing.settled_at.filter(|_| !self.exchange.is_serving_state(cx) || has_waited);
         self.finishing.settled_at = is_settled.then(|| since.unwrap_or(cx.now));
         let is_needed = self.is_voter() || voters.holders(plan).iter().any(|holder| holder.contact.id == cx.me.id);
-        let finish = match (is_last, is_needed && !is_closed) {
+        let finish = match (is_last && has_all_saved != Some(false), is_needed && !is_closed) {
             (false, _) => Finish::LeaveUnconfirmed,
             (true, true) => Finish::Stay,
             (true, false) => Finish::Leave,

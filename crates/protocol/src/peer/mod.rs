@@ -110,6 +110,7 @@ pub struct Peer {
     /// See [`Snapshot::outliers`].
     outliers: (Epoch, Vec<PeerKey>),
     finishing: Finishing,
+    sleep: finish::Sleep,
     life: Life,
 }
 
@@ -175,6 +176,7 @@ impl Peer {
             doing: Default::default(),
             outliers: Default::default(),
             finishing: Finishing::default(),
+            sleep: finish::Sleep::default(),
             life: Life::Running,
             replica,
             cx,
@@ -241,6 +243,7 @@ impl Peer {
                 self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
             }
             Event::Read(number) => self.begin_read(number),
+            Event::Claimed => self.anchoring.on_claimed(),
             Event::Leave if self.life == Life::Running => {
                 self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
                 self.replica.is_leaving = true;
@@ -276,6 +279,7 @@ impl Peer {
     /// from the next tick on, until the peer has heard from a quorum anew.
     pub fn suspect_pause(&mut self) {
         self.cx.wakes += 1;
+        self.on_long_sleep();
     }
 
     /// When [`tick`](Self::tick) is next due. Any event may bring this forward.

@@ -30,6 +30,10 @@ pub struct Snapshot {
     pub is_in_touch: bool,
     /// Whether it keeps the voters too few to save, since it could have gone on alone and its disk may have forgotten that.
     pub is_in_doubt: bool,
+    /// Whether such a voter was the reason why its last read had no answer.
+    pub has_met_doubt: bool,
+    /// Whether it has slept, and has since found no quorum to say that the run is still over.
+    pub is_end_unconfirmed: bool,
     /// Whether it has met a log of anchors that conflicts with its own.
     pub has_conflict: bool,
     /// The checkpoints on its disk that may have been saved, and that the run has left behind. Oldest first.
@@ -152,7 +156,9 @@ impl Peer {
             assurance: self.replica.assurance,
             is_held_back: self.replica.is_held_back && (self.is_ready() || !self.may_go_on()),
             is_in_touch: self.turnout().is_some_and(|turnout| turnout.lively),
-            is_in_doubt: self.is_voter() && self.anchoring.is_in_doubt(&self.cx),
+            is_in_doubt: self.is_in_doubt(),
+            has_met_doubt: self.anchoring.reads.has_met_doubt && !self.cx.anchors.voters().can_save(),
+            is_end_unconfirmed: self.finishing.is_unconfirmed,
             has_conflict: self.has_conflict,
             set_aside: self.checkpoints.set_aside().collect(),
             cannot_mark: self.replica.mark.is_failing(&self.cx)

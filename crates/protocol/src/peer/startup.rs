@@ -356,6 +356,11 @@ impl Peer {
         candidates.into_iter().copied().filter(|peer| *peer != self.cx.me.id.key && is_absent(peer)).collect()
     }
 
+    /// See [`Snapshot::is_in_doubt`](crate::Snapshot::is_in_doubt).
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_voter() && self.anchoring.is_in_doubt(&self.cx)
+    }
+
     pub(super) fn is_voter(&self) -> bool {
         let listed = self.cx.anchors.voters().get(&self.cx.me.id.key);
         listed.zip(self.voter()).is_some_and(|(listed, own)| listed.file == own.file)

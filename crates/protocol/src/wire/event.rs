@@ -85,6 +85,8 @@ pub enum Event {
     },
     /// The user asks what has been saved. Each question has a higher number. See [`Peer::last_read`](crate::Peer::last_read).
     Read(u64),
+    /// The user has given the running peer the word of [`is_claimed`](crate::Start::is_claimed).
+    Claimed,
     /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
     /// answers with [`Stop`](crate::Action::Stop).
     Leave,

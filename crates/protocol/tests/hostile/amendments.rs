@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Amendment, AmendmentError, Amendments, Change, Epoch, FakeSigner, Finish, Halt, Message, Peer, PeerKey, Refusal,
-    Signer,
+    Amendment, AmendmentError, Amendments, Change, Charter, Epoch, FakeSigner, Finish, Halt, Message, Peer, PeerKey,
+    Refusal, Signer,
 };
 
 use crate::RECOVERY;
@@ -14,9 +14,19 @@ use crate::swarm::{Letter, ORGANISER, Swarm, charter, id};
 
 const LONER: usize = 4;
 
+/// Delivers the organiser's first amendment, which halts the run at once.
+pub fn halt_now(swarm: &mut Swarm, halt: Halt) {
+    let amendments = signed_for(swarm.peer(0).charter(), ORGANISER, Epoch(1), &[Change::Halt(Some(halt))]);
+    deliver(swarm, 0, &amendments);
+}
+
 fn signed(key: PeerKey, from: Epoch, changes: &[Change]) -> Amendments {
+    signed_for(&charter(), key, from, changes)
+}
+
+fn signed_for(charter: &Charter, key: PeerKey, from: Epoch, changes: &[Change]) -> Amendments {
     let list = Vec::from_iter(changes.iter().map(|&change| Amendment { from, change }));
-    Amendments::new(&list, FakeSigner(key).sign(&Amendments::digest(charter().id(), &list)))
+    Amendments::new(&list, FakeSigner(key).sign(&Amendments::digest(charter.id(), &list)))
 }
 
 fn deliver(swarm: &mut Swarm, to: usize, amendments: &Amendments) {
@@ -129,7 +139,6 @@ fn a_last_state_that_two_peers_made_is_saved_once_others_come() {
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 295")]
 fn a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end() {
     let mut swarm = crowd(0, charter(), LONER + 1, Duration::from_millis(200));
     let changes = [Change::Halt(Some(Halt::Ended)), Change::Halt(None)];
@@ -145,7 +154,21 @@ fn a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end() {
     deliver(&mut swarm, 0, &resume);
     wait(&mut swarm, RECOVERY + Duration::from_secs(10));
     assert!(swarm.peer(0).anchors().saved() > swarm.peer(LONER).anchors().saved());
-    assert!(swarm.peer(LONER).snapshot().finish.is_none(), "known issue WRONG 295");
+    assert!(swarm.peer(LONER).snapshot().finish.is_none());
+    assert!(swarm.peer(LONER).snapshot().is_end_unconfirmed);
+}
+
+#[test]
+fn a_peer_that_slept_through_the_end_is_told_of_it_beside_the_steward_though_the_others_have_left() {
+    let mut charter = charter();
+    charter.clauses.steward = Some(id(0).key);
+    let mut swarm = crowd(0, charter, LONER + 1, Duration::from_millis(200));
+    halt_now(&mut swarm, Halt::Ended);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(LONER).snapshot().tip.halt().is_some(), |_, _| {}));
+    swarm.freeze(LONER, RECOVERY);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(1).snapshot().finish.is_some(), |_, _| {}));
+    swarm.quit_together(&[1, 2, 3]);
+    assert!(swarm.run(3 * RECOVERY, |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}));
 }
 
 #[test]

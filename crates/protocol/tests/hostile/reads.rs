@@ -24,7 +24,7 @@ fn answer(swarm: &Swarm, index: usize, number: u64) -> Option<Floor> {
     swarm.peer(index).last_read().filter(|(answered, _)| *answered == number).map(|(_, floor)| floor)
 }
 
-fn read(swarm: &mut Swarm, index: usize, number: u64) -> Option<Floor> {
+pub fn read(swarm: &mut Swarm, index: usize, number: u64) -> Option<Floor> {
     swarm.read(index, number);
     swarm.run(READ_PATIENCE, |swarm| answer(swarm, index, number).is_some(), |_, _| {});
     answer(swarm, index, number)

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Note, VERSION};
+use swarmstep_protocol::{Charter, Finish, Halt, Note, VERSION};
 
 use crate::RECOVERY;
+use crate::amendments::halt_now;
 use crate::histories::descends;
 use crate::known_issues::wait;
+use crate::reads::read;
 use crate::swarm::{Steady, Swarm, charter, id};
 use crate::warrants::{get_backed, give, save, warrant};
 
@@ -73,12 +75,12 @@ fn one_snapshot_saves_no_second_history_with_any_number_of_voters() {
     assert!(saved_apart >= 5, "only {saved_apart} went on without the others");
 }
 
-/// Whether a newcomer beside the first `voters` peers answers with a state that lacks what peer 6 knows to be saved.
-fn misleads_a_newcomer(swarm: &mut Swarm, voters: usize) -> bool {
+/// Whether the first peer, restarted beside the old `voters`, answers without what peer 6 knows to be saved.
+fn answers_stalely(swarm: &mut Swarm, voters: usize) -> bool {
     let saved = swarm.peer(6).anchors().saved().expect("it has saved");
-    only(swarm, &Vec::from_iter((0..voters).chain([8])));
+    only(swarm, &Vec::from_iter(0..voters));
     wait(swarm, 3 * RECOVERY);
-    let told = swarm.peer(8).snapshot();
+    let told = swarm.peer(FIRST).snapshot();
     !told.is_held_back && !descends(swarm, &told.tip, &swarm.history[&saved.rank.seal])
 }
 
@@ -92,7 +94,7 @@ fn a_first_answer_has_what_was_saved_under_a_forced_warrant_whose_signer_has_los
     give(&mut swarm, FIRST, &warrant);
     assert!(save(&mut swarm, &online));
     swarm.restart(FIRST, None);
-    assert!(!misleads_a_newcomer(&mut swarm, 3), "known issue WRONG 307: two of three have confirmed its round");
+    assert!(!answers_stalely(&mut swarm, 3), "known issue WRONG 307: two of three have confirmed its round");
 }
 
 #[test]
@@ -136,4 +138,43 @@ fn a_quorum_that_the_steward_had_in_doubt_does_not_count_among_voters_of_whom_it
     wait(&mut swarm, 3 * RECOVERY);
     assert!(has_one_saved_history(&swarm));
     assert!(swarm.peer(4).snapshot().is_held_back, "a newcomer was told a state that lacks what is saved");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 7")]
+fn a_first_answer_beside_the_only_voters_snapshot_has_what_was_saved() {
+    let mut swarm = with_voters(1, true);
+    let disk = swarm.disk(FIRST);
+    let snapshot = (disk.mark, disk.states.clone(), disk.updates.clone(), disk.votes.clone(), disk.handovers.clone());
+    only(&mut swarm, &[FIRST, 6, 7]);
+    assert!(save(&mut swarm, &[FIRST, 6, 7]));
+    let disk = swarm.disk(FIRST);
+    (disk.mark, disk.states, disk.updates, disk.votes, disk.handovers) = snapshot;
+    swarm.reboot(FIRST);
+    assert!(!answers_stalely(&mut swarm, 1), "known issue LOST 7: a voter in doubt lets peers train");
+}
+
+/// No peer can tell this restart from one on a snapshot.
+#[test]
+fn beside_a_voter_in_doubt_no_read_passes_and_no_end_is_told_until_it_is_claimed() {
+    for (voters, halt) in [(1, Halt::Ended), (2, Halt::Ended), (2, Halt::Closed)] {
+        let (mut swarm, online) = (with_voters(voters, true), [FIRST, 1]);
+        let passes = |swarm: &mut Swarm, number| {
+            online.map(|it| read(swarm, it, number).expect("it is answered").is_under(&swarm.peer(it).snapshot().tip))
+        };
+        let finishes = |swarm: &Swarm| online.map(|it| swarm.peer(it).snapshot().finish);
+        swarm.reboot(FIRST);
+        only(&mut swarm, &online);
+        assert!(get_backed(&mut swarm, &online, RECOVERY));
+        assert_eq!(passes(&mut swarm, 1), [false; 2]);
+        assert!(swarm.peer(1).snapshot().has_met_doubt);
+        halt_now(&mut swarm, halt);
+        wait(&mut swarm, 3 * RECOVERY);
+        assert_eq!(finishes(&swarm), [(halt == Halt::Closed).then_some(Finish::LeaveUnconfirmed); 2]);
+
+        swarm.claim(FIRST);
+        assert_eq!(passes(&mut swarm, 2), [true; 2]);
+        wait(&mut swarm, RECOVERY);
+        assert_eq!(finishes(&swarm), [Some(if halt == Halt::Closed { Finish::Leave } else { Finish::Stay }); 2]);
+    }
 }

@@ -74,3 +74,18 @@ fn a_claim_is_good_for_one_start_and_not_once_the_peer_has_got_further_elsewhere
     live(&moved, &places, Some(20));
     assert!(!is_claimed());
 }
+
+#[test]
+fn a_snapshot_brings_no_claim_back_that_has_been_used() {
+    use super::super::permit::{OFFER_FILE, PERMIT_FILE, take_offer};
+    let home = tempdir().unwrap();
+    let (folder, permit) = (home.path(), home.path().join(PERMIT_FILE));
+    let is_claimed = || start(folder, &[]).found.is_claimed;
+    assert!(!is_claimed());
+    make_founder(folder).unwrap();
+    let snapshot = fs::read(&permit).unwrap();
+    assert!(is_claimed());
+    fs::write(&permit, snapshot).unwrap();
+    fs::write(folder.join(OFFER_FILE), []).unwrap();
+    assert!(!is_claimed() && !take_offer(folder));
+}

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AnchorId, AnchorLog, Lock, Voter};
-use crate::types::branch::Checkpoint;
-use crate::types::ids::FileId;
+use crate::types::branch::{Checkpoint, Rank};
+use crate::types::ids::{Epoch, FileId};
 use crate::types::seal::Seal;
 
 /// An anchor's floor, with what it takes to tell whether a seal goes on from there.
@@ -15,6 +15,12 @@ pub struct Floor {
 }
 
 impl Floor {
+    /// The answer if a voter is in doubt: anything may have been saved, so this is under no seal.
+    pub(crate) fn unknown() -> Self {
+        let rank = Rank { rollback: u64::MAX, closed: u64::MAX, epoch: Epoch(u64::MAX), ..Rank::default() };
+        Self { checkpoint: Checkpoint { rank, state: Default::default() }, rollback: u64::MAX }
+    }
+
     /// Whether `seal` is this floor, or descends from it and has not been undone.
     pub fn is_under(&self, seal: &Seal) -> bool {
         let descends = seal.has_behind_it(self.checkpoint.rank) || seal.proves_descent_from(&self.checkpoint);
@@ -23,11 +29,18 @@ impl Floor {
 }
 
 /// What a voter remembers of the log.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recollection {
     file: FileId,
     /// It has precommitted no later anchor that moves the floor or changes the voters.
     up_to: AnchorId,
+}
+
+impl Recollection {
+    /// That of a voter that may have precommitted any anchor, and forgotten it.
+    pub(crate) fn in_doubt(file: FileId) -> Self {
+        Self { file, up_to: AnchorId { era: u64::MAX, number: u64::MAX } }
+    }
 }
 
 impl AnchorLog {
