@@ -1,6 +1,6 @@
 # WRONG 108: `saved` is `None` for the checkpoint that a rollback went back to
 
-**Narrowed.** Found by an independent test of clients' records.
+**Fixed.** Found by an independent test of clients' records.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ The log knows one saved checkpoint, and none once an order has undone that. The 
 
 ## Fix
 
-It forgets only those that the order gives up.
+It forgets only those that the order gives up. The ledger keeps that list on the disk, so `status()` and a restarted peer know it too.
 
 ## Test
 
-`test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved`, in `python/tests/test_branches.py`.
+`test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved` and the one after it, in `python/tests/test_branches.py`.
 
 ## Cost, and what is left
 
-A peer that has started since that checkpoint was saved never knew it, and says `None` until three voters have signed for it again. So does `status()`.
+A peer that never heard of any saved checkpoint which the order keeps, such as a newcomer, says `None` until three voters have signed for one again.

@@ -212,11 +212,13 @@ def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(offic
     assert first.saved == target
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 108: the log knows only the newest saved checkpoint")
-def test_the_status_calls_the_checkpoint_that_a_rollback_goes_back_to_saved(office):
+def test_the_status_calls_the_checkpoint_that_a_rollback_goes_back_to_saved_also_after_a_restart(office):
     first, target = roll_back_with_two_peers(office)
-    if first.status()["saved"] is None:
-        raise KnownIssue(f"checkpoint {target} is not called saved")
+    assert first.status()["saved"] == target
+    address = first.address
+    first.close()
+    first = office.first(listen=address, public_address=address)
+    assert (first.saved, first.status()["saved"]) == (target, target)
 
 
 def test_weights_that_a_recovery_gave_up_are_not_called_saved_by_the_checkpoints_of_the_new_history(office):

@@ -139,6 +139,12 @@ impl Ledger {
         self.checkpoints.back().map(|&(saved, _)| saved)
     }
 
+    /// The newest saved checkpoint that the organiser's orders have kept. The log knows of none if they undid its last.
+    pub(super) fn saved_despite_orders(&self, anchor: &AnchorBody) -> Option<Checkpoint> {
+        let mut known = self.checkpoints.iter().map(|&(saved, _)| saved);
+        known.rfind(|saved| anchor.id.era > 0 && anchor.has_passed(saved.rank) == Some(true))
+    }
+
     pub(super) fn holders(&self) -> Option<u32> {
         self.checkpoints.back().map(|&(_, holders)| holders)
     }

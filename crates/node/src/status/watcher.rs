@@ -260,10 +260,11 @@ impl Watcher {
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
         let anchor = peer.anchors().newest();
         self.board.backing().follow(anchor);
-        self.board.backing().look(Moment::now(), snapshot.assurance);
+        let saved = snapshot.assurance.saved.or_else(|| self.ledger.saved_despite_orders(anchor));
+        self.board.backing().look(Moment::now(), swarmstep_protocol::Assurance { saved, ..snapshot.assurance });
         self.look_back(peer, snapshot);
-        if self.ledger.saved() != snapshot.assurance.saved {
-            Arc::make_mut(&mut self.ledger).save(snapshot.assurance.saved, anchor);
+        if self.ledger.saved() != saved {
+            Arc::make_mut(&mut self.ledger).save(saved, anchor);
             self.unwritten = true;
         }
         let stored = Vec::from_iter(self.ledger.checkpoints().filter(|&it| peer.has_stored(it)).map(|it| it.epoch.0));
