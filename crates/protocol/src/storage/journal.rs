@@ -349,8 +349,9 @@ impl Checkpoints {
         let guarded: Vec<Rank> = self.stored.keys().copied().filter(is_guarded).collect();
         let found = self.journal.updates.iter().filter(|(_, it)| it.was_found && unlisted.is_some());
         let kept: Vec<Rank> = found.map(|(&rank, _)| rank).chain(left).collect();
+        let records = self.records.clone();
         self.delete(cx, |cx, old| {
-            old.is_replaced_by_later(checkpoint)
+            old.is_replaced_by_later(checkpoint, &records)
                 && !guarded.contains(&old.seal.rank())
                 && merit(cx, &old.seal) < merit(cx, seal)
         });

@@ -74,19 +74,20 @@ struct Stored {
 }
 
 impl Stored {
-    /// Whether it can ever be called saved. That follows from its seal alone, so every holder knows, even one that is
-    /// cut off from the others.
-    fn is_savable(&self) -> bool {
-        self.checkpoint && has_holders(&self.seal)
+    /// Whether it can ever be called saved. That follows from its seal, so every holder knows, even one that is cut off
+    /// from the others. Or else the run has halted on it, and a holder that signs for it then has a record.
+    fn is_savable(&self, records: &Records) -> bool {
+        let record = records.get(&self.seal.hash());
+        self.checkpoint && (has_holders(&self.seal) || record.is_some_and(|it| !it.is_reservation()))
     }
 
-    fn is_held(&self) -> bool {
-        self.is_savable() && self.condition == Condition::Verified
+    fn is_held(&self, records: &Records) -> bool {
+        self.is_savable(records) && self.condition == Condition::Verified
     }
 
     /// Whether it goes as soon as a later state is stored, which is a `checkpoint` or not.
-    fn is_replaced_by_later(&self, checkpoint: bool) -> bool {
-        !self.checkpoint || checkpoint && !self.is_savable()
+    fn is_replaced_by_later(&self, checkpoint: bool, records: &Records) -> bool {
+        !self.checkpoint || checkpoint && !self.is_savable(records)
     }
 }
 
@@ -168,7 +169,9 @@ impl Checkpoints {
 
     /// Whether it has a checkpoint, synced and verified.
     pub fn holds(&self, checkpoint: &Checkpoint) -> bool {
-        self.stored.get(&checkpoint.rank).is_some_and(|it| it.is_held() && it.seal.state_root() == checkpoint.state)
+        self.stored
+            .get(&checkpoint.rank)
+            .is_some_and(|it| it.is_held(&self.records) && it.seal.state_root() == checkpoint.state)
     }
 
     /// What goes in the peer info: the newest that is held beyond the floor on `tip`'s history, the floor, and the saved one.
@@ -306,7 +309,7 @@ impl Checkpoints {
         if self.loading.is_none() {
             let floor = cx.anchors.newest().floor.rank;
             let floor = cx.anchors.saved().map_or(floor, |saved| saved.rank.min(floor));
-            let is_unread = |it: &Stored| it.is_savable() && it.condition == Condition::Unread;
+            let is_unread = |it: &Stored| it.is_savable(&self.records) && it.condition == Condition::Unread;
             let unread =
                 self.stored.range(floor..).rfind(|(rank, it)| is_unread(it) && self.checks.retry_of(**rank).is_due(cx));
             let next = self.resume.wants().or(unread.map(|(&rank, _)| rank)).or(self.copies.wants());

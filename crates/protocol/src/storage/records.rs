@@ -29,6 +29,10 @@ impl Record {
         Self::Unnamed { era: seal.eras.order.min(log.id().era), had_quorum }
     }
 
+    pub(super) fn is_reservation(self) -> bool {
+        matches!(self, Self::Reserved { .. })
+    }
+
     /// What is known of `seal` once the log and the peer are where they are now.
     fn next(self, seal: &Seal, log: &AnchorLog, &Outlook { tip, plan, pinned, backed }: &Outlook) -> Self {
         let (anchor, name, order) = (log.newest(), seal.checkpoint(), log.first());
@@ -115,8 +119,12 @@ impl Checkpoints {
                 records.push((seal.hash(), Record::Reserved { era }));
                 continue;
             }
+            // A run can halt just after a checkpoint that too few peers made, and no later one makes up for that.
+            let is_last = outlook.tip.halt().is_some() && outlook.tip.closed == seal.closed && cx.charter.speaks_3002();
+            let was_last = before.get(&seal.hash()).is_some_and(|it| !it.is_reservation())
+                || cx.anchors.saved() == Some(seal.checkpoint());
             // The state at which a peer left off can be a copy of a checkpoint too.
-            if !has_holders(seal) || !(*checkpoint || seal.is_checkpoint()) {
+            if !(has_holders(seal) || is_last || was_last) || !(*checkpoint || seal.is_checkpoint()) {
                 continue;
             }
             let is_new = matches!(condition, Condition::Writing(_)) || !checkpoint;

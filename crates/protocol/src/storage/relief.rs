@@ -39,7 +39,8 @@ impl Checkpoints {
         let spent = match first {
             Some(rank) => vec![rank],
             None if self.is_in_touch && self.is_journal_outrun(cx, tip) => {
-                let unsavable = self.stored.iter().filter(|(_, it)| !it.is_savable()).map(|(&rank, _)| rank);
+                let unsavable =
+                    self.stored.iter().filter(|(_, it)| !it.is_savable(&self.records)).map(|(&rank, _)| rank);
                 let unsavable = unsavable.filter(|&rank| !self.may_have_been_saved(rank) && may_go(&rank));
                 let spent = unsavable.chain(unsaved).collect();
                 self.journal.clear(cx);

@@ -74,7 +74,7 @@ impl Checkpoints {
     /// The floor and the later checkpoints that are unsaved, oldest first.
     pub(super) fn unsaved<'a>(&'a self, cx: &Context, tip: &'a Seal) -> impl Iterator<Item = Rank> + use<'a> {
         let floor = cx.anchors.newest().floor.rank;
-        let savable = self.stored.range(floor..).filter(|(_, it)| it.is_savable()).map(|(&rank, _)| rank);
+        let savable = self.stored.range(floor..).filter(|(_, it)| it.is_savable(&self.records)).map(|(&rank, _)| rank);
         savable.filter(move |&rank| rank == floor || self.is_unsaved(tip, rank))
     }
 

@@ -121,7 +121,7 @@ impl Checkpoints {
     /// Whether a state that cannot be saved would take the room of the next that can, even after what it replaces has gone.
     pub(super) fn would_block_saving(&self, cx: &Context, checkpoint: bool) -> bool {
         self.takes_last_room(cx, self.file_bytes(cx).saturating_sub(self.journal.bytes_after(cx, None)))
-            && !self.stored.values().any(|old| old.is_replaced_by_later(checkpoint))
+            && !self.stored.values().any(|old| old.is_replaced_by_later(checkpoint, &self.records))
     }
 
     /// Whether the disk is so nearly full that the state should be stored whole, in place of the next update.

@@ -128,7 +128,7 @@ impl Checkpoints {
         // A listing may wait behind a state that is read or written, but not for this long unless the disk hangs.
         if self.checks.listing.is_some() && cx.since(self.checks.listed_at) > DISK_DOUBTED_FOR + reread_gap(cx) {
             self.disk_failed_at = Some(cx.now);
-            for stored in self.stored.values_mut().filter(|stored| stored.is_held()) {
+            for stored in self.stored.values_mut().filter(|stored| stored.is_held(&self.records)) {
                 stored.condition = Condition::Unread;
             }
         }

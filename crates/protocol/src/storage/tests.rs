@@ -24,7 +24,8 @@ fn holding<'a>(seals: impl IntoIterator<Item = &'a Seal>, past_states: u64) -> C
         |seal: &Seal| (seal.rank(), Stored { seal: seal.clone(), checkpoint: true, condition: Condition::Verified });
     let history_bytes = past_states * CHARTER.state_bytes();
     let stored: BTreeMap<Rank, Stored> = seals.into_iter().map(stored).collect();
-    let records = stored.keys().map(|rank| (rank.seal, Record::Unnamed { era: 1, had_quorum: false })).collect();
+    let savable = stored.iter().filter(|(_, it)| has_holders(&it.seal));
+    let records = savable.map(|(rank, _)| (rank.seal, Record::Unnamed { era: 1, had_quorum: false })).collect();
     Checkpoints { stored, records, history_bytes, ..Checkpoints::default() }
 }
 

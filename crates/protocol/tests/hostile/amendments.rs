@@ -172,7 +172,6 @@ fn a_peer_that_slept_through_the_end_is_told_of_it_beside_the_steward_though_the
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 103")]
 fn a_checkpoint_that_two_peers_made_is_saved_if_the_run_is_ended_just_after_it() {
     let mut swarm = Swarm::new(0);
     swarm.tamper = Box::new(|it| (it.from < 2 && it.to < 2).then_some(it));
@@ -185,5 +184,5 @@ fn a_checkpoint_that_two_peers_made_is_saved_if_the_run_is_ended_just_after_it()
     swarm.tamper = Box::new(Some);
     let is_saved = swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().saved().is_some(), |_, _| {});
     assert!(swarm.peer(0).anchors().voters().list().len() > 2);
-    assert!(is_saved, "known issue WRONG 103: its own seal does not halt the run");
+    assert!(is_saved, "its own seal does not halt the run");
 }
