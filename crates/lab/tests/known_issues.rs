@@ -216,18 +216,27 @@ fn a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_ha
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 10")]
 fn a_trainer_on_a_thin_link_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other() {
-    let thin = |name| class(name, 1, 0).replace("up_mbit = 50", "up_mbit = 2");
+    assert_last_epoch_is_left("up_mbit = 2", "up_mbit = 2", 200);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 10")]
+fn so_does_the_only_dialable_trainer_though_its_update_takes_a_minute() {
+    assert_last_epoch_is_left("up_mbit = 0.5", "up_mbit = 50, reachable = false", 1200);
+}
+
+fn assert_last_epoch_is_left(link: &str, others_link: &str, duration_s: u32) {
+    let thin = |name, link| class(name, 1, 0).replace("up_mbit = 50", link);
     let run = "target_samples = 120, padding_mb = 4, checkpoint_every = 100";
-    let classes = [thin("one"), thin("other")];
-    let is_left = plays(run, &classes, "", 200).enumerate().all(|(index, calm)| {
+    let classes = [thin("one", link), thin("other", others_link)];
+    let is_left = plays(run, &classes, "", duration_s).enumerate().all(|(index, calm)| {
         // The same play again, in which whoever is first with an epoch stops there.
         let (at_s, _, last) = told(&calm, "").find(|told| told.1 == 6).expect("it gets so far");
         let is_one = told(&calm, "one").any(|told| told.0 == at_s);
         let (leaver, stayer) = if is_one { ("one", "other") } else { ("other", "one") };
         let events = format!("{{ at_s = {}, do = 'quit', class = '{leaver}' }}", at_s + 0.01);
-        let played = plays(run, &classes, &events, 300).nth(index).expect("it has the same seeds");
+        let played = plays(run, &classes, &events, duration_s + 100).nth(index).expect("it has the same seeds");
         assert!(told(&played, leaver).any(|(_, _, seal)| seal == last));
         told(&played, stayer).any(|(_, _, seal)| seal == last)
     });

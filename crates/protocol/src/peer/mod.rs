@@ -68,6 +68,8 @@ const FORECAST_DELAY: Duration = ms(750);
 /// A voter that is asked to leave stays for no longer than this to vote its successors in, and any peer to
 /// hand over its last update.
 const RESIGNING_LIMIT: Duration = ms(4000);
+/// A trainer may have stopped at an epoch at which the others will too. It stays so much longer while they fetch its update.
+const LAST_UPDATE_LIMIT: Duration = ms(21_000);
 
 /// The whole protocol of one peer.
 ///
@@ -111,6 +113,7 @@ pub struct Peer {
     outliers: (Epoch, Vec<PeerKey>),
     finishing: Finishing,
     sleep: finish::Sleep,
+    trains: bool,
     life: Life,
 }
 
@@ -120,6 +123,8 @@ enum Life {
     /// It has been asked to leave, and stays in its round while others need it. It neither trains nor tells epochs.
     Resigning {
         until: Time,
+        /// Whether it has had its [`LAST_UPDATE_LIMIT`], or gets none.
+        is_final: bool,
     },
     Leaving,
     Left,
@@ -177,6 +182,7 @@ impl Peer {
             outliers: Default::default(),
             finishing: Finishing::default(),
             sleep: finish::Sleep::default(),
+            trains: start.trains,
             life: Life::Running,
             replica,
             cx,
@@ -245,7 +251,7 @@ impl Peer {
             Event::Read(number) => self.begin_read(number),
             Event::Claimed => self.anchoring.on_claimed(),
             Event::Leave if self.life == Life::Running => {
-                self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
+                self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT, is_final: !self.trains };
                 self.replica.is_leaving = true;
                 self.cx.wake_soon();
             }
@@ -523,7 +529,15 @@ impl Peer {
 
     /// Ends every call: delivers what this peer has sent to itself, and fills the uplink.
     fn settle(&mut self) {
-        if let Life::Resigning { until } = self.life
+        if let Life::Resigning { until, is_final: false } = self.life
+            && self.cx.now >= until
+            && self.has_last_copy_of_update()
+        {
+            self.life = Life::Resigning { until: until + LAST_UPDATE_LIMIT, is_final: true };
+            // A user who is in a hurry does not wait so long.
+            self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
+        }
+        if let Life::Resigning { until, .. } = self.life
             && (self.cx.now >= until || !(self.anchoring.is_needed(&self.cx) || self.has_last_copy_of_update()))
         {
             // A large state takes seconds to store, for which its round should not wait.
