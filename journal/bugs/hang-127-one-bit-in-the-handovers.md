@@ -1,6 +1,6 @@
 # HANG 127: one bit in `handovers.log` destroys an intact vote file
 
-**Open.** No fix has been tried.
+**Fixed.** The peer keeps its vote file, fetches the handovers, and votes on.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ One bit was flipped at one of three voters, which restarted at epoch 10. At epoc
 
 All from the first bad record on is dropped without a word (`crates/node/src/disk/votes.rs`), and the vote file, which no longer fits the log, is replaced.
 
+## Fix
+
+A vote file whose anchor does not follow from the log is left on the disk. The peer writes and sends no vote until its log leads there, and then takes the file up with its votes (`finality/vote_writer.rs`). A warning names the damaged file.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_127_one_bit_in_handovers_log_ends_the_saving.py) is expected to fail.
+`a_voter_that_has_lost_only_its_handovers_fetches_them_and_votes_on`, in `crates/protocol/tests/hostile/snapshots.rs`.
 
-## What is left
+## Cost
 
-Keep the vote file, cast no vote until the log has been fetched again, and name the damage.
+If no other peer has the handovers, its user must delete `votes` before `recover --force`. The warning says so.

@@ -1,6 +1,6 @@
 # HANG 134: where times of birth are whole seconds, a kill can cost the vote
 
-**Open.** No fix has been tried.
+**Fixed.** No note is left that could accuse the newest vote file.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ On an imitation of such a file system, a sole voter that had been killed said th
 
 The note of the vote file before, born in the same second, is taken for a newer one (`crates/node/src/disk/place.rs`).
 
+## Fix
+
+If the note would accuse a new vote file, it is emptied and synced before that file gets its name.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/hang_134_a_kill_is_taken_for_a_copy.py) is expected to fail.
+`no_note_is_left_to_accuse_a_file_that_was_born_in_the_same_second_as_the_one_before`, in `crates/node/src/disk/place.rs`.
 
-## What is left
+## Cost
 
-Put a counter in the vote file and in the note.
+On such a file system, one more sync for most votes.

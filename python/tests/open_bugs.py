@@ -12,15 +12,10 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
     "wrong-390": "consent was asked for",
-    "wrong-307": "BUG",
-    "lost-07": "BUG",
     "hole-100": "Ada's machines by themselves",
     "hang-200": "`recover --yes` exits 2",
     "hang-257": "refused by a run that began from their own file",
     "lost-19": "the saved history now lacks epochs",
-    "hang-127": "130 s after the restart",
-    "hang-133": "handovers.log grew",
-    "hang-134": "it has no vote",
     "late-101": "parameters_changed",
     "late-305": "BUG",
     "late-306": "MB",

@@ -52,6 +52,12 @@ impl Place {
         })
     }
 
+    /// Empties a note that would accuse this new file, if its writer were killed before the next. That is so if the file
+    /// before it was born within the same tick of the file system's clock.
+    pub(super) fn drop_note_of_twin(&self, folder: &Path) -> io::Result<()> {
+        if self.is_superseded(folder) { File::create(folder.join(NEWEST_FILE))?.sync_all() } else { Ok(()) }
+    }
+
     /// Whether the file system keeps anything by which a copy could differ.
     pub(super) fn is_telling(&self) -> bool {
         self.number.is_some() || self.born.is_some() || self.folder_born.is_some()
@@ -114,5 +120,23 @@ impl Witness {
 
     pub(super) fn dismiss(folder: &Path) {
         let _ = fs::remove_file(folder.join(WITNESS_FILE));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_note_is_left_to_accuse_a_file_that_was_born_in_the_same_second_as_the_one_before() {
+        let home = tempfile::tempdir().unwrap();
+        let [before, new] =
+            [1, 2].map(|it| Place { number: Some(it), born: Some(SystemTime::UNIX_EPOCH), folder_born: None });
+        before.note_as_newest(home.path());
+        assert!(new.is_superseded(home.path()));
+        new.drop_note_of_twin(home.path()).unwrap();
+        assert!(!new.is_superseded(home.path()));
+        new.note_as_newest(home.path());
+        assert!(before.is_superseded(home.path()));
     }
 }

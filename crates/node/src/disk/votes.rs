@@ -70,6 +70,7 @@ fn write_file(folder: &Path, votes: &VoteFile, home: impl FnOnce(Place) -> Home)
     let (path, mut written) = (folder.join(VOTES_FILE), None);
     let fill = |file: &mut File| {
         let place = written.insert(Place::of(file, folder)?).clone();
+        place.drop_note_of_twin(folder)?;
         file.write_all(&file::checksummed(&(votes, home(place))))
     };
     // Windows cannot replace a file that is open.
@@ -152,6 +153,8 @@ pub(crate) struct Votes {
     folder: PathBuf,
     /// Where the last intact handover ends. Whatever is beyond is written over.
     handover_bytes: u64,
+    /// The handovers of writes whose vote file then failed. The next write brings them again.
+    appended: Vec<Anchor>,
 }
 
 impl Votes {
@@ -173,6 +176,14 @@ impl Votes {
                 folder.display()
             );
         }
+        let log = folder.join(HANDOVERS_FILE);
+        if log.metadata().is_ok_and(|it| it.len() > votes.handover_bytes) {
+            warn!(
+                "{} is torn or damaged, so this peer fetches the rest from the others before it votes. If none of them \
+                 has it, delete the file {VOTES_FILE} beside it, and have the organiser run swarmstep recover --force",
+                log.display()
+            );
+        }
         Ok((votes, file, handovers))
     }
 
@@ -189,7 +200,11 @@ impl Votes {
         let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
         let log = file::read(&folder.join(HANDOVERS_FILE))?.unwrap_or_default();
         let (handovers, rest) = split_log(&log);
-        Ok((Self { folder: folder.into(), handover_bytes: (log.len() - rest.len()) as u64 }, found, handovers))
+        Ok((
+            Self { folder: folder.into(), handover_bytes: (log.len() - rest.len()) as u64, appended: Vec::new() },
+            found,
+            handovers,
+        ))
     }
 
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
@@ -198,11 +213,13 @@ impl Votes {
         if let Some(format) = votes.format_of_records() {
             format::raise(&self.folder, format)?;
         }
-        if !handovers.is_empty() {
+        let new = Vec::from_iter(handovers.iter().filter(|it| !self.appended.contains(it)).cloned());
+        if !new.is_empty() {
             let path = self.folder.join(HANDOVERS_FILE);
-            self.append(&path, handovers).map_err(FolderError::at(&path))?;
+            self.append(&path, &new).map_err(FolderError::at(&path))?;
+            self.appended.extend(new);
         }
-        write_here(&self.folder, votes)
+        write_here(&self.folder, votes).inspect(|()| self.appended.clear())
     }
 
     fn append(&mut self, path: &Path, handovers: &[Anchor]) -> io::Result<()> {

@@ -179,9 +179,9 @@ impl Anchoring {
 
     /// Begins on the anchor after the log's newest, which has just changed.
     pub fn on_new_anchor(&mut self, cx: &mut Context) {
+        self.file.on_new_anchor(cx);
         cx.resignations.keep_since(cx.anchors.handover());
         cx.confirmations.on_new_anchor();
-        self.file.on_new_anchor(cx);
         self.follower.on_new_anchor(cx);
         self.leader.on_new_anchor();
         self.leader.nonces.on_new_anchor(cx);

@@ -27,6 +27,8 @@ pub(super) struct FileWriter {
     wanted: VoteFile,
     /// What the disk surely has.
     synced: Option<VoteFile>,
+    /// The disk's file, while the log lacks the handovers that lead to its anchor. Nothing is written or sent until it has them.
+    ahead: Option<VoteFile>,
     writing: Option<(JobId, VoteFile)>,
     /// How many of the log's unwritten anchors go with that write.
     extras: usize,
@@ -39,10 +41,10 @@ pub(super) struct FileWriter {
 }
 
 impl FileWriter {
-    pub fn open(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
+    pub fn open(cx: &mut Context, mut found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
         cx.anchors.restore_all(handovers);
         // Without its handovers the log is further back than the votes, and they could be cast again.
-        let found = found.filter(|file| file.newest.clone().is_none_or(|newest| cx.anchors.restore(newest)));
+        let ahead = found.take_if(|file| file.newest.clone().is_some_and(|newest| !cx.anchors.restore(newest)));
         let synced = found.clone().filter(|file| !file.is_copy);
         let wanted = synced.clone().unwrap_or_else(|| {
             let id = FileId(cx.rng.random_range(1..=u64::MAX));
@@ -54,6 +56,7 @@ impl FileWriter {
         let mut writer = Self {
             wanted,
             synced,
+            ahead: ahead.filter(|file| !file.is_copy),
             writing: None,
             extras: 0,
             began: cx.now,
@@ -129,6 +132,13 @@ impl FileWriter {
     }
 
     pub fn on_new_anchor(&mut self, cx: &mut Context) {
+        if let Some(file) = self.ahead.take_if(|file| file.newest.clone().is_some_and(|it| cx.anchors.restore(it))) {
+            // It counts as synced only once the handovers have been written again.
+            self.wanted = file;
+            if self.wanted.anchor_id() == cx.anchors.id() {
+                return cx.anchors.restore_saved(self.wanted.still_saved(&cx.anchors));
+            }
+        }
         let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.saved());
         let records = std::mem::take(&mut self.wanted.records);
         let former = listed(cx, self.wanted.former);
@@ -144,7 +154,7 @@ impl FileWriter {
             || self.synced.as_ref() != Some(&self.wanted)
             || lacks_warrant
             || cx.anchors.has_unwritten_amendments();
-        if self.writing.is_none() && rested && is_due {
+        if self.writing.is_none() && self.ahead.is_none() && rested && is_due {
             let written = self.synced.as_ref().map(VoteFile::anchor_id).unwrap_or_default();
             let handovers = [&cx.anchors.unwritten, cx.anchors.handovers_after(written)].concat();
             let file = Box::new(self.wanted.clone());

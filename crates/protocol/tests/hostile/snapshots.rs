@@ -178,3 +178,18 @@ fn beside_a_voter_in_doubt_no_read_passes_and_no_end_is_told_until_it_is_claimed
         assert_eq!(finishes(&swarm), [Some(if halt == Halt::Closed { Finish::Leave } else { Finish::Stay }); 2]);
     }
 }
+
+#[test]
+fn a_voter_that_has_lost_only_its_handovers_fetches_them_and_votes_on() {
+    for index in 0..3 {
+        let mut swarm = with_voters(3, true);
+        let file = swarm.disk(index).votes.as_ref().map(|it| it.id());
+        swarm.disk(index).handovers.clear();
+        for _ in 0..2 {
+            swarm.reboot(index);
+            wait(&mut swarm, RECOVERY);
+            assert!(save(&mut swarm, &[0, 1, 2]), "voter {index}");
+            assert_eq!(swarm.disk(index).votes.as_ref().map(|it| it.id()), file);
+        }
+    }
+}

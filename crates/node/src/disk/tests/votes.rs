@@ -29,6 +29,17 @@ fn handovers_come_back_in_the_order_written_also_those_that_were_written_twice()
 }
 
 #[test]
+fn a_handover_is_written_once_however_often_its_vote_file_fails() {
+    let home = tempdir().unwrap();
+    let (mut folder, obstacle) = (open(home.path()).unwrap(), home.path().join("votes.unfinished"));
+    fs::create_dir(&obstacle).unwrap();
+    assert!((0..3).all(|_| folder.votes.write(&VoteFile::founders(), &[overruled()]).is_err()));
+    fs::remove_dir(obstacle).unwrap();
+    folder.votes.write(&VoteFile::founders(), &[overruled()]).unwrap();
+    assert_eq!(read_votes(home.path()).unwrap().1, [overruled()]);
+}
+
+#[test]
 fn a_torn_last_handover_is_dropped_and_written_over() {
     let home = tempdir().unwrap();
     write(home.path(), &[1, 2]);
