@@ -181,11 +181,16 @@ fn five_friends_who_switch_off_without_a_word_train_beside_a_peer_that_stays_on(
 }
 
 /// A steward that has restarted may be on an old disk. So it waits for the friend who was online last, who is away for
-/// seven of these hours each day. It then seats no third voter, since nobody claims it.
+/// seven of these hours each day.
 #[test]
-fn five_friends_lose_the_morning_and_the_saving_if_the_peer_that_stays_on_reboots_each_night() {
-    let (share, saves) = friends_days(3, "quit", true, None);
-    assert!(share >= 0.7 && !saves);
+fn five_friends_lose_only_the_morning_if_the_peer_that_stays_on_reboots_each_night() {
+    assert!(friends_days(3, "quit", true, None).0 >= 0.7);
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 420")]
+fn five_friends_save_though_the_peer_that_stays_on_reboots_each_night() {
+    assert!(friends_days(3, "quit", true, None).1, "known issue HANG 420: it seats no third voter until it is claimed");
 }
 
 #[test]

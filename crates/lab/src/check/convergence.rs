@@ -328,7 +328,7 @@ impl<'a> Swarm<'a> {
                 || format!("{} peers have no quorum to save this; {}", able.len(), self.absent_voters(&able));
             return findings.excuse(excuse, t, None, epoch, evidence);
         }
-        if !lacks_quorum && self.holdings.await_claim() {
+        if !lacks_quorum && self.holdings.await_claim(&able) {
             let evidence = || format!("{} peers have a voter that has restarted, and seats no third", able.len());
             return findings.excuse(Excuse::AwaitsClaim, t, None, epoch, evidence);
         }

@@ -24,7 +24,7 @@ pub(super) struct Holding {
     pub vote_file: Option<u64>,
     /// Whether its process has been backed by a quorum at some time.
     has_had_quorum: bool,
-    /// Whether it has restarted, and has not been backed among three voters since.
+    /// Whether it has restarted, and has since neither been backed among three voters nor been given an order.
     is_in_doubt: bool,
     /// Whether it has been the only voter, or the steward of two, since there were last three.
     could_go_on_alone: bool,
@@ -115,6 +115,7 @@ impl<'a> Holdings<'a> {
                 self.newest_at_s = line.t;
                 self.peers.values_mut().for_each(|peer| peer.has_stayed = peer.is_online());
                 for (name, peer) in &mut self.peers {
+                    peer.is_in_doubt &= !(line.peer.is_none() && peer.can_be_ordered(false));
                     let is_of_few = anchor.voters.len() < 3 && anchor.voters.iter().any(|voter| voter.0 == **name);
                     let is_enough = anchor.voters.len() == 1 || self.history.steward() == Some(name);
                     peer.could_go_on_alone =
@@ -284,9 +285,9 @@ impl<'a> Holdings<'a> {
             && self.troubles_s.iter().all(|at_s| (at_s - self.newest_at_s).abs() > UNTROUBLED_S)
     }
 
-    /// Whether a voter keeps the voters too few to save, since it may have gone on alone before it restarted.
-    pub fn await_claim(&self) -> bool {
-        self.peers.values().any(|peer| peer.could_go_on_alone && peer.is_in_doubt)
+    /// Whether one of these keeps the voters too few to save, since it may have gone on alone before it restarted.
+    pub fn await_claim(&self, members: &[&Name]) -> bool {
+        members.iter().filter_map(|name| self.peers.get(name)).any(|peer| peer.could_go_on_alone && peer.is_in_doubt)
     }
 
     /// Whether only a full disk may be keeping this peer from voting.

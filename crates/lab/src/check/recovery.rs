@@ -36,6 +36,6 @@ pub fn limit_reached(lines: &[Line]) -> Option<Limit> {
     } else if holdings.lack_backed(&online) {
         Some(Limit::NoBackedState)
     } else {
-        (online.len() >= 3 && holdings.await_claim()).then_some(Limit::AwaitsClaim)
+        (online.len() >= 3 && holdings.await_claim(&online)).then_some(Limit::AwaitsClaim)
     }
 }

@@ -296,17 +296,20 @@ pub fn storm(charter: Charter, seed: u64) -> bool {
     for turn in 0..6 {
         let side = Vec::from_iter((0..peers).filter(|_| rng.random()));
         cut_off(&mut swarm, &side);
-        for index in (0..peers).filter(|_| rng.random_ratio(1, 5)) {
-            // The warrant may have left one voter, which seats others after a start only if it is claimed.
-            swarm.disk(index).is_claimed = true;
-            swarm.reboot(index);
-        }
+        (0..peers).filter(|_| rng.random_ratio(1, 5)).for_each(|index| swarm.reboot(index));
         if turn == draft_at && !side.is_empty() {
             drafted = Some((side[0], warrant(&swarm, &side, &side)));
         }
         wait(&mut swarm, Duration::from_millis(rng.random_range(100..12_000)));
         drafted.take_if(|_| rng.random_ratio(2, 3)).into_iter().for_each(|(to, it)| give(&mut swarm, to, &it));
         wait(&mut swarm, Duration::from_millis(rng.random_range(100..30_000)));
+    }
+    // A warrant may have left one or two voters, which seat others after a start only if they are claimed.
+    for index in 0..peers {
+        if swarm.peer(index).is_in_doubt() {
+            assert!(!swarm.peer(index).anchors().voters().can_save());
+            swarm.claim(index);
+        }
     }
     assert_all_rejoin(&mut swarm);
     anchors(&swarm).any(|anchor| anchor.warrant().is_some())
