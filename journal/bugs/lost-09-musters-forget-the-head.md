@@ -1,6 +1,6 @@
 # LOST 9: after sixteen musters with no quorum, an old state beat all the work since
 
-**A limit.** A branch remembers the anchored head through any number of musters. Only an anchor that none of its peers has heard of can be forgotten, which costs unbacked epochs.
+**Narrowed.** A branch remembers the anchored head through any number of musters. Only an anchor that none of its peers has heard of can be forgotten, which costs unbacked epochs.
 
 ## How it showed
 
@@ -39,7 +39,8 @@ claimed an ancestor that it lacked, and none was wrong about an epoch that it sa
 
 After about fifty musters with no quorum, let a quorum meet for one anchor, and let its leader vanish before it has told anybody. If
 over sixty more musters follow before that anchor is heard of, the swarm goes back to its head. No backed epoch is lost, but the unbacked ones since
-are. Nobody can rule that out with a seal of bounded size. The branch's peers may include no voter that had the anchor's lock, so they cannot know which muster
+are. A seal of bounded size cannot rule that out by itself. The branch's peers may include no voter that had the anchor's lock, so they cannot know which muster
 to remember. Nor may a forgotten muster count as had: a branch that lacks the head could then draw a voter that has just voted to make that head [backed](wrong-05-backed-epoch-discarded.md#fix).
  `export --newest` keeps the work of a swarm that has long had no quorum, and `recover` gives it one.
-The test is `a_head_that_a_branch_has_not_heard_of_is_forgotten_only_after_a_hundred_musters_and_the_floor_never`. The bound of 100 updates does not hold here: these epochs were never backed.
+A peer could prove the descent by sending the seals in between from its log. That takes a new exchange, and a fork choice that goes by more than one seal, and has not been tried.
+The expected failure is `a_head_that_a_branch_has_not_heard_of_is_never_forgotten`. The bound of 100 updates does not hold here: these epochs were never backed.

@@ -2,7 +2,7 @@
 
 **Open.** Each of these breaks a promise as it is worded. For 1 to 7 the argument is that no design could keep it; 8 to 11 follow from this design.
 
-The expected failures are in `crates/lab/tests/known_issues.rs`, marked "known issue LIMIT" with the number, unless another is named. LIMIT 1, 2, 6 and 8
+The expected failures are in `crates/lab/tests/known_issues.rs`, marked "known issue LIMIT" with the number, unless another is named. LIMIT 1, 2 and 6
 are stated exactly in [the limits](../../docs/limits.md#limits-of-any-system), and have passing tests.
 
 ## LIMIT 1: every disk that held a checkpoint is destroyed before it can be copied
@@ -52,7 +52,9 @@ See [HOLE 11](hole-11-lies-within-the-limits.md).
 The smaller side of a cut goes on training, and numbers its epochs as the larger does. So one number can name two states. Stopping the smaller side would end most of that, and with it
 all training in a run that lacks its quorum.
 
-Passing test: `a_cut_gives_one_number_to_two_states…`, in `crates/lab/tests/limits.rs`.
+Giving each side numbers of its own would make epochs jump, and end a loop on `epoch >= 1000` early. Neither has been tried.
+
+Test: `the_two_sides_of_a_cut_give_no_number_to_two_states`. `a_cut_gives_one_number_to_two_states…`, in `crates/lab/tests/limits.rs`, shows that a saved number names one state.
 
 ## LIMIT 9: samples from a thin link never count
 

@@ -340,3 +340,15 @@ fn peers_fetch_one_state_in_place_of_larger_updates_from_before_a_change_of_code
         assert!(catch_up_s.max < 45.0, "known issue LATE 113: it took {:.0} s", catch_up_s.max);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 8")]
+fn the_two_sides_of_a_cut_give_no_number_to_two_states() {
+    let run = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
+    let events = "{ at_s = 60, do = 'partition', class = 'few', share = 1.0, for_s = 90 }";
+    let played = plays(run, &[class("most", 7, 0), class("few", 3, 0)], events, 180).next().expect("there is a seed");
+    let history = swarmstep_lab::record::History::of(&played.lines);
+    let mut numbers = std::collections::BTreeSet::new();
+    let are_distinct = history.seals().filter(|seal| seal.is_step()).all(|seal| numbers.insert(seal.epoch));
+    assert!(are_distinct, "known issue LIMIT 8: both sides have closed an epoch of one number");
+}

@@ -201,16 +201,25 @@ fn the_head_is_still_behind_a_branch_after_any_number_of_view_changes_and_so_is_
     assert_eq!(anchored(&floor, &child(&child(&unheard, 2), 0)).tier(&tip), Tier::LacksHead);
 }
 
-#[test]
-fn a_head_that_a_branch_has_not_heard_of_is_forgotten_only_after_a_hundred_view_changes_and_the_floor_never() {
+/// The tier of a branch that hears of its anchored head only so many view changes `after` it, and had so many `before`.
+fn tier_by_unheard_head(before: usize, after: usize) -> Tier {
     let floor = child(&Seal::genesis(&CHARTER), 1);
     let head = new_view(&floor, 20, &floor, |tip| tip.rank());
-    let tier = |before, after| {
-        let unheard = new_view(&head, before, &floor, |_| head.rank());
-        anchored(&floor, &unheard).tier(&new_view(&unheard, after, &floor, |_| head.rank()))
-    };
+    let unheard = new_view(&head, before, &floor, |_| head.rank());
+    anchored(&floor, &unheard).tier(&new_view(&unheard, after, &floor, |_| head.rank()))
+}
+
+#[test]
+fn a_head_that_a_branch_has_not_heard_of_is_remembered_for_a_hundred_view_changes_and_the_floor_for_ever() {
+    let tier = tier_by_unheard_head;
     assert!((0..=100).all(|before| tier(before, 100 - before) == Tier::HasHead));
-    assert!(Tier::BelowFloor < tier(70, 70) && tier(70, 70) < Tier::HasHead);
+    assert!(Tier::BelowFloor < tier(70, 70));
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 9")]
+fn a_head_that_a_branch_has_not_heard_of_is_never_forgotten() {
+    assert_eq!(tier_by_unheard_head(70, 70), Tier::HasHead, "known issue LOST 9: its own ancestor outranks the branch");
 }
 
 #[test]
