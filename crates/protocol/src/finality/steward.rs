@@ -92,7 +92,7 @@ fn needed_warrant(log: &AnchorLog, me: PeerKey, willing: &[Voter], is_in_doubt: 
     let mut candidates = willing.to_vec();
     candidates.sort_by_key(|voter| (voter.peer != me, !is_signer(&voter.peer)));
     let is_allowed = |next: &Voters| log.shares_places_fairly(next) && (!is_in_doubt || doubt::allows(log, &me, next));
-    let next = (1..=candidates.len()).rev().map(|count| Voters::chosen(&candidates[..count])).find(is_allowed)?;
+    let next = log.choose_fairly(&candidates, is_allowed)?;
     let has_quorum = |of: &Voters| of.list().iter().filter(|voter| willing.contains(voter)).count() >= of.quorum();
     let will_do =
         |known: &Warrant| known.signers.iter().all(is_signer) && has_quorum(&known.next) && is_allowed(&known.next);

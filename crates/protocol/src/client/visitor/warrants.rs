@@ -122,7 +122,8 @@ fn is_usable(log: &AnchorLog, (tier, state): (Tier, Rank)) -> bool {
 pub(super) fn successors(log: &AnchorLog, peers: &[Voter]) -> Voters {
     let mut peers = peers.to_vec();
     peers.sort_by_key(|peer| log.voters().get(&peer.peer).is_none());
-    Voters::chosen(&peers)
+    // If only one volunteer is left, the run goes on saving with its machines.
+    log.choose_fairly(&peers, Voters::can_save).unwrap_or_else(|| Voters::chosen(&peers))
 }
 
 impl Visitor {
@@ -214,10 +215,11 @@ impl Visitor {
 mod tests {
     use super::*;
     use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, peer};
-    use crate::types::anchor::{Anchor, Order};
+    use crate::types::anchor::{Anchor, Order, Proof};
     use crate::types::charter::Charter;
     use crate::types::ids::{Epoch, FileId, InvitationId};
     use crate::types::keys::{FakeSigner, Signer};
+    use crate::types::seal::Seal;
 
     #[test]
     fn recover_does_not_count_on_the_warrant_of_a_steward_that_may_have_restarted() {
@@ -235,5 +237,21 @@ mod tests {
             assert_eq!(log.add_warrant(warrant, VERIFIER), Ok(true));
             assert_eq!(are_enough(&log, &present), is_enough);
         }
+    }
+
+    #[test]
+    fn once_four_invitations_have_voted_the_organiser_gives_none_of_them_a_quorum_while_another_is_there() {
+        let voter = |(index, of)| Voter { peer: peer(index).key, file: FileId::FOUNDER, invitation: InvitationId(of) };
+        let mut log = AnchorLog::new(&CHARTER, ORGANISER);
+        let four = Voters::new([(0, 0), (1, 1), (2, 2), (3, 3)].map(voter));
+        let body = log.next(&Seal::genesis(&CHARTER), Default::default(), log.newest().floor, Some(four));
+        assert!(log.restore(Anchor { body: body.into(), proof: Proof::Charter }));
+        let places = |present: &[Voter]| {
+            let next = successors(&log, present);
+            (next.list().iter().filter(|it| it.invitation == InvitationId(1)).count(), next.quorum())
+        };
+        assert_eq!(places(&[(1, 1), (4, 1), (5, 1), (6, 1), (0, 0)].map(voter)), (2, 3));
+        assert_eq!(places(&[(1, 1), (4, 1), (5, 1), (7, 7), (0, 0)].map(voter)), (1, 3));
+        assert_eq!(places(&[(1, 1), (4, 1), (5, 1)].map(voter)), (3, 3));
     }
 }

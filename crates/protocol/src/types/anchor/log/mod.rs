@@ -5,6 +5,7 @@ mod orders;
 mod shortcut;
 mod warrant;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -370,6 +371,17 @@ impl AnchorLog {
         };
         next.list().iter().filter(|voter| self.voters().get(&voter.peer).is_none()).all(is_fair)
             || !self.handovers.iter().rev().flat_map(|handover| &handover.body.voters).any(Voters::have_one_place_each)
+    }
+
+    /// The voters from as many of the first `candidates` as [share places fairly](Self::shares_places_fairly), and are allowed.
+    pub(crate) fn choose_fairly(&self, candidates: &[Voter], is_allowed: impl Fn(&Voters) -> bool) -> Option<Voters> {
+        // Each invitation's first machine comes before any further one.
+        let mut seen = BTreeSet::new();
+        let is_first = |it: &Voter| seen.insert(it.invitation) || self.voters().get(&it.peer).is_some();
+        let (mut candidates, further): (Vec<Voter>, Vec<Voter>) = candidates.iter().copied().partition(is_first);
+        candidates.extend(further);
+        let mut lists = (1..=candidates.len()).rev().map(|count| Voters::chosen(&candidates[..count]));
+        lists.find(|next| self.shares_places_fairly(next) && is_allowed(next))
     }
 
     /// Whether `body` is fit to be the next anchor, whatever it names.
