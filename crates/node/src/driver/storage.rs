@@ -167,7 +167,10 @@ impl Storage {
 /// Folds a task into a waiting one of its kind, if it is of those that come whether or not the last is done. Each takes
 /// a sync or more, so on a slow disk they would pile up, and keep the states waiting for ever longer.
 fn merge(waiting: &mut VecDeque<Task>, task: Task) -> Option<Task> {
-    if !matches!(task, Task::Log(_) | Task::Remember(_) | Task::RememberNorms(_) | Task::Paperwork(_) | Task::LookForClaim) {
+    if !matches!(
+        task,
+        Task::Log(_) | Task::Remember(_) | Task::RememberNorms(_) | Task::Paperwork(_) | Task::LookForClaim
+    ) {
         return Some(task);
     }
     match (waiting.iter_mut().rfind(|it| discriminant(*it) == discriminant(&task)), task) {

@@ -114,7 +114,7 @@ impl Peer {
         let is_settled = is_settled && tip.course().amendments().includes(cx.anchors.amendments());
         // Voters leave once they are told, so a peer that is a moment late may find no quorum to ask.
         let may_go_by_anchor =
-            !self.sleep.is_out_of_date && !(cx.charter.speaks_3001() && self.replica.assurance.has_quorum);
+            !(self.sleep.is_out_of_date || cx.charter.speaks_3001() && self.replica.assurance.has_quorum);
         let is_confirmed = has_all_saved.unwrap_or(may_go_by_anchor) || is_closed;
         self.finishing.is_unconfirmed = is_settled && !is_confirmed && has_all_saved.is_none() && waited > LINGER;
         let is_settled = is_settled && is_confirmed;
