@@ -24,7 +24,7 @@ A delivery that begins after the copies have lapsed finds no keepers, and has no
 ## Tests
 
 In `crates/protocol/tests/hostile/rollbacks.rs`: `a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks`, `an_order_that_is_delivered_after_its_copies_have_lapsed_has_no_effect` and
-`the_holders_finish_a_rollback_whose_visitor_and_lender_go_as_its_delivery_begins`.
+`the_holders_finish_a_rollback_whose_visitor_and_lenders_hear_no_more_of_its_delivery`.
 
 ## Cost
 

@@ -241,15 +241,11 @@ fn an_order_that_is_delivered_after_its_copies_have_lapsed_has_no_effect() {
 }
 
 #[test]
-fn the_holders_finish_a_rollback_whose_visitor_and_lender_go_as_its_delivery_begins() {
+fn the_holders_finish_a_rollback_whose_visitor_and_lenders_hear_no_more_of_its_delivery() {
     let swarm = &mut settled(0);
     let (mut visitor, _, order) = drafted(swarm);
     reserve(swarm, &mut visitor, &order);
-    swarm.tamper = Box::new(|it| match (it.from, it.to) {
-        (SEAT, 0) => (says(&it, "Inquire") || says(&it, "Enact")).then_some(it),
-        (SEAT, _) | (_, 0) => None,
-        _ => Some(it),
-    });
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| !(it.to < DIALABLE && says(it, "Reserved"))));
     visitor.deliver(order);
     let mut ticks = 0..10;
     until(swarm, SEAT, &mut visitor, |_| ticks.next().is_none().then_some(()));
@@ -291,7 +287,9 @@ fn nor_is_an_old_one() {
 #[test]
 fn a_visitor_gets_a_checkpoint_that_is_older_than_a_catalogue_lists() {
     let swarm = &mut settled(u64::MAX);
-    (0..16).for_each(|_| assert!(saves(swarm, &[0], 20)));
+    while swarm.disk(0).states.len() < 160 {
+        assert!(saves(swarm, &[0], 20) && swarm.closed() < 2000);
+    }
     let past = swarm.peer(0).anchors().newest().past.clone();
     let is_unnamed =
         |seal: &&Seal| seal.closed > 20 && seal.is_checkpoint() && past.iter().all(|it| it.epoch != seal.epoch);
