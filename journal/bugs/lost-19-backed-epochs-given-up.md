@@ -1,6 +1,6 @@
 # LOST 19: restarted voters gave up backed epochs after a minute, while their holders were cut off
 
-**Narrowed.** [Its script](../../outside/bugs/open/lost_19_backed_epochs_are_given_up.py) loses 19 backed epochs with every disk whole. If every peer journalled small states, fewer would be out of reach.
+**Narrowed.** [Its script](../../outside/bugs/open/lost_19_backed_epochs_are_given_up.py) loses 19 backed epochs with every disk whole. Having every peer journal small states [was tried](#every-peer-journals-small-states), and is not finished.
 Backed epochs that are out of reach get a minute, and the run falls back by 100 updates at most. Nothing saved is lost. The endless wait that is described below has since been [bounded](../bounded-waits.md).
 
 ## How it showed
@@ -51,6 +51,16 @@ It now says "BACKED EPOCHS ARE GIVEN UP", and its refusal without `--force` name
 Peers that were running on that branch warned of a lacking quorum, which was the wrong cause. Their warning now names the backed epoch (its kind is `lacks_backed`): see `a_quorum_that_waits_for_backed_epochs_is_not_said_to_be_lacking`.
 
 At 69f08a4 a tester ran six storms of slow syncs, full disks, failed reads, cuts and blackouts. Five held every check, and one stopped early on another bug. A sleeper's roster was not aimed at.
+
+## Every peer journals small states
+
+In a trial, every peer kept its own journal of a state of up to 64 MB, within the limits on wear and room that large states have. That takes one condition in place of `reach(cx) > 0`, in `storage/wear.rs`, `journal.rs`, `scrub.rs` and `mod.rs`.
+The script then lost no epoch, in one run on real processes.
+
+It was not kept, because it changes the timing of every swarm of over five peers, and two tests then failed, with most of the simulator's still to run:
+
+- In `a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchors`, one epoch took 170 s, while three members that got no updates kept their seats. Anchors went on. That may be a stall of its own, which the test's seed otherwise misses.
+- `a_quorum_that_has_stayed_together_does_not_wait_for_a_branch_that_it_would_refuse` was not traced.
 
 ## What is left
 
