@@ -159,6 +159,8 @@ class UnmixedRanks(Ranks):
         self.check_layers()
         for wrapper in _wrappers_of(model):
             _unmix(wrapper)
+            # A forward pass may have left it ready to average the next gradient.
+            wrapper.reducer._reset_state()
 
         def on_new_child(parent: nn.Module, _name: str, child: nn.Module | None) -> None:
             is_wrapper = isinstance(parent, nn.parallel.DistributedDataParallel)

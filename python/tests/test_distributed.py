@@ -59,6 +59,19 @@ def with_new_wrappers(job):
     return optimizer
 
 
+def with_a_wrapper_that_was_tried_out(job):
+    """A forward pass has left it ready to average the next gradient."""
+    model, sizes = torch.nn.parallel.DistributedDataParallel(job.model), [None, None]
+    model(DATA[0]["input_ids"][None])
+    optimizer = swarmstep.DistributedOptimizer(model, **job.peer)
+    for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH, batches=24)):
+        (loss := model(**batch).loss).backward()
+        dist.all_gather_object(sizes, job.model.lm_head.weight.grad.norm().item())
+        assert sizes[0] != sizes[1]
+        optimizer.step(loss=loss)
+    return optimizer
+
+
 def with_two_fits(job):
     class Module(test_frameworks.Module):
         def validation_step(self, batch):
@@ -187,6 +200,7 @@ def start(office, monkeypatch, loop):
         "with_lightning",
         "with_a_skip_in_mid_step",
         "with_new_wrappers",
+        "with_a_wrapper_that_was_tried_out",
         "with_two_fits",
         "with_mishaps",
     ],

@@ -8,7 +8,7 @@ import swarmstep
 import torch
 import transformers
 from accelerate.state import AcceleratorState, GradientState
-from runs import ON_LOOPBACK, command
+from runs import ON_LOOPBACK, KnownIssue, command
 from test_frameworks import BATCH, DATA, Accelerator, Job, LightningTrainer, Module, Trainer, begin, llama
 from torch.utils.data import DataLoader, RandomSampler, SequentialSampler, default_collate
 
@@ -206,3 +206,59 @@ def test_an_optimizer_that_maximizes_or_holds_a_group_still_or_has_a_hook_is_ref
     ]:
         with pytest.raises(swarmstep.ModelMismatchError, match=words):
             accelerator.prepare(model, optimizer, loader)
+
+
+def prepared(office, programs):
+    model, accelerator = begin(office), programs.accelerator()
+    return accelerator, *accelerator.prepare(model, torch.optim.AdamW(model.parameters()), DataLoader(DATA, BATCH))
+
+
+@pytest.mark.parametrize(
+    "passes", [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 400"))]
+)
+def test_a_batch_that_had_no_backward_pass_is_refused(office, programs, passes):
+    _, model, optimizer, loader = prepared(office, programs)
+    next(batches := iter(loader))
+    batch = next(batches)
+    for _ in range(passes):
+        (model(**batch).loss / passes).backward()
+    with pytest.raises(swarmstep.DataSetError, match="left out"):
+        optimizer.step()
+        raise KnownIssue("the step took both batches")
+
+
+def test_a_batch_that_is_thrown_away_after_a_plain_backward_pass_does_not_count(office, programs):
+    accelerator, model, optimizer, loader = prepared(office, programs)
+    swarm, kept = accelerator.swarm, set()
+    while swarm.epoch < 1:
+        for number, batch in enumerate(loader):
+            model(**batch).loss.backward()
+            if number % 2:
+                kept.update(map(tuple, batch["input_ids"].tolist()))
+                optimizer.step()
+            optimizer.zero_grad()
+            if swarm.epoch >= 1:
+                break
+    rows = swarm.rows_of(at for seal in swarm.seals() for one in seal.contributions for at in one.ids)
+    assert len(rows) and {tuple(DATA[row]["input_ids"].tolist()) for row in rows} <= kept
+
+
+def test_a_checkpoint_that_lightning_evaluates_is_not_told_as_the_swarms_state(office, programs):
+    class Validated(Module):
+        def on_train_start(self):
+            self.trainer.save_checkpoint(office.folder / "first.ckpt")
+
+        def validation_step(self, _):
+            pass
+
+    begin(office)
+    trainer, loader = programs.lightning(max_epochs=-1, until_epoch=2), DataLoader(DATA[:4], BATCH)
+    trainer.fit(module := Validated(Job(office, 0)), DataLoader(DATA, BATCH), loader)
+    trainer.validate(module, loader)
+    assert trainer.swarm.epoch >= 2
+    for _ in range(2):
+        trainer.validate(module, loader, office.folder / "first.ckpt")
+        with pytest.raises(swarmstep.ModelMismatchError, match="ckpt_path"):
+            trainer.swarm.report_held_out_loss(1.0)
+    trainer.swarm.restore()
+    assert trainer.swarm.epoch >= 2

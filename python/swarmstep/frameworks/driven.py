@@ -1,17 +1,19 @@
 """An `Optimizer` for a loop that is a framework's, and so says nothing to `step()` of its batches or its loss."""
 
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, SupportsFloat
+from typing import Any, SupportsFloat, cast
 
 import torch
 from torch import nn
 
-from .. import _core
+from .. import _core, passes
 from ..distributed import DistributedOptimizer
 from ..errors import ModelMismatchError
 from ..member import Invitation, Settings, checked_weight
 from ..optimizer import Optimizer
+from ..sampler import Sampler
 
 
 class DrivenOptimizer(Optimizer):
@@ -21,6 +23,8 @@ class DrivenOptimizer(Optimizer):
     _given = _cleared_passes = 0
     _backwards: tuple[tuple[int, torch.Tensor], ...] = ()
     """For each backward pass since the last step, how many batches had been given out, and its loss."""
+    _passes: tuple[int, ...] = ()
+    """The same counts as autograd shows them, for a loop that calls `backward()` without the framework."""
     is_mid_step: Callable[[], bool] = staticmethod(lambda: False)
     """Whether other ranks are still accumulating, so that this one must not end the turn."""
     last_rate = 0.0
@@ -48,8 +52,8 @@ class DrivenOptimizer(Optimizer):
     def _refuse_checkpoint(self) -> None:
         if self._has_checkpoint:
             raise ModelMismatchError(
-                "load_best_model_at_end has put an older checkpoint in the model, so it is not the swarm's state: save "
-                "it, and then call swarm.restore()"
+                "load_best_model_at_end or ckpt_path has put an older checkpoint in the model, so it is not the "
+                "swarm's state: save it, and then call swarm.restore()"
             )
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
@@ -92,6 +96,16 @@ class DrivenOptimizer(Optimizer):
                 "framework gives you, as in `model, optimizer, loader = accelerator.prepare(model, optimizer, loader)`"
             )
 
+    def sampler(self, *arguments: Any, **keywords: Any) -> Sampler:
+        sampler = super().sampler(*arguments, **keywords)
+        self._tokens.on_pass = weakref.WeakMethod(cast(DrivenOptimizer, self._unwrapped())._note_pass)
+        return sampler
+
+    def _note_pass(self) -> None:
+        cast(Sampler, self._sampler).note_backward()
+        if (one := passes.current()) is not None and not one.is_look:
+            self._passes += (self._given,)
+
     def weigh(self, count: torch.Tensor | float) -> None:
         """Takes the place of `step(weight=...)`: says how many things this batch's loss is the mean of."""
         # The same code may make the loss of an evaluation.
@@ -108,14 +122,15 @@ class DrivenOptimizer(Optimizer):
             result = None if closure is None else closure()
         self.last_rate = self.param_groups[0]["lr"]
         # A batch may have several backward passes. If one has none, the sampler raises.
-        batches, kept = min(len(self._backwards), self._given) or self._given, self._backwards
-        if 0 < (cleared := self._tokens.cleared_passes - self._cleared_passes) < len(kept):
+        given, losses = [at for at, _ in self._backwards] or self._passes, [it for _, it in self._backwards]
+        batches = min(len(given), self._given) or self._given
+        if 0 < (cleared := self._tokens.cleared_passes - self._cleared_passes) < len(given):
             # The loop has thrown gradients away. Their batches go too, but for one that has had another pass.
-            kept, lost = kept[cleared:], min(cleared, kept[cleared][0] - 1)
+            losses, lost = losses[cleared:], min(cleared, given[cleared] - 1)
             if self._sampler is not None and lost > 0:
                 self._sampler.forget(lost)
                 batches -= lost
-        loss = sum(it for _, it in kept) if kept else None
+        loss = sum(losses) if losses else None
         self._forget_batches()
         if batches or loss is not None:
             super().step(loss=loss, batches=batches)
@@ -154,7 +169,7 @@ class DrivenOptimizer(Optimizer):
         self._given += 1
 
     def _forget_batches(self) -> None:
-        self._given, self._backwards = 0, ()
+        self._given, self._backwards, self._passes = 0, (), ()
 
 
 def _parameters_of(optimizer: torch.optim.Optimizer) -> set[nn.Parameter]:
@@ -193,8 +208,12 @@ class Joiner:
             raise AttributeError("the run is joined only when training begins")
         return self._joined[1]
 
+    def has(self, model: nn.Module) -> bool:
+        """Whether this model is in the run now."""
+        return self._joined is not None and self._joined[0] is model and self.optimizer._node.is_open()
+
     def join(self, model: nn.Module, processes: int) -> DrivenOptimizer:
-        if self._joined is not None and self._joined[0] is model and self.optimizer._node.is_open():
+        if self.has(model):
             self.optimizer.restore()
             return self.optimizer
         if self._joined is not None:

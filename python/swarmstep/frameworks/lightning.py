@@ -95,6 +95,13 @@ class _Peer(lightning.Callback):
     def on_train_batch_end(self, trainer: Any, *_: Any, **__: Any) -> None:
         self._stop_if_done(trainer)
 
+    def on_validation_start(self, trainer: Any, *_: Any, **__: Any) -> None:
+        """An evaluation after `fit` may have loaded a checkpoint."""
+        if trainer.ckpt_path is not None and trainer.state.fn != "fit" and self._joiner.has(trainer.lightning_module):
+            self._joiner.optimizer.note_checkpoint()
+
+    on_test_start = on_predict_start = on_validation_start
+
     def _stop_if_done(self, trainer: Any) -> None:
         if self._joiner.optimizer.is_done(self._until_epoch):
             trainer.should_stop = True

@@ -36,7 +36,7 @@ class Loader(DataLoader[Any]):
         self, optimizer: DrivenOptimizer, like: DataLoader[Any], size: PassSize, accumulation: int, rows: Sized | None
     ) -> None:
         self._optimizer, self.length = optimizer, -(-size.batches // accumulation) * accumulation
-        sampler = optimizer.sampler(like.dataset if rows is None else rows, size.batch_size, batches=self.length)  # type: ignore[arg-type]
+        sampler = optimizer.sampler(like.dataset if rows is None else rows, size.batch_size, batches=self.length)
         settings = {name: getattr(like, name) for name in _LOADERS_SETTINGS.split()}
         super().__init__(like.dataset, batch_sampler=sampler, **settings)
         # Programs read it, and a DataLoader does not let it be set beside a `batch_sampler`.

@@ -1,0 +1,26 @@
+# WRONG 400: a batch with no backward pass counted under a connector
+
+**Narrowed.** Found by an independent test of the connectors.
+
+## How it showed
+
+An accelerate loop called `loss.backward()` itself, and left every third batch out with `continue`. Those rows were sealed with no gradient, and 11 of 12 updates were wrong, by up to 41%.
+A `Trainer` with a `training_step` of its own did the same. So did a batch that such a loop threw away with `zero_grad()`.
+
+## Cause
+
+The connector knew only of the passes that went through the framework's own call. If it had heard of none, it took every batch to have had one.
+
+## Fix
+
+It then goes by the passes that autograd shows. A step with fewer passes than batches raises, and a batch that was thrown away does not count.
+
+## Tests
+
+`python/tests/test_users_parts.py`: `test_a_batch_that_had_no_backward_pass_is_refused`, whose case with two passes is expected to fail, and `test_a_batch_that_is_thrown_away_after_a_plain_backward_pass_does_not_count`.
+
+## Cost, and what is left
+
+A loop that adds several batches' losses before one `loss.backward()` is now refused, as it already was with `accelerator.backward`.
+
+A loop that makes several passes for each batch, and leaves a batch out without `skip()`, still has those rows counted. It draws two batches and then makes two passes, and so does a sound loop that fetches a step's batches first.
