@@ -37,11 +37,11 @@ For each, one padded row and an accumulation of two and three rows were weighed,
 
 ## What it cannot see
 
-- A loop's own mean that is written as a product, such as `(losses * weights).sum()`, has no count. It is refused if it is of log-probabilities and the model has an `Embedding`, and otherwise weighs by rows.
+- A count that hides in a product or a second divisor is refused only once two batches with as many rows show it: see [WRONG 285](bugs/wrong-285-a-count-is-misread.md).
 - A batch with no label, whose count is clamped to 1, weighs 1.
 - A loss that relates a batch's rows to each other has no exact weight, and is warned of only if its counts show that.
 
 ## An edit through `.data`
 
 Each `.data` has a count of writes of its own, so an edit that was undone exactly went unnoticed. A full comparison at every step costs LoRA [a thousand adds](graphics-cards.md#edited-parameters).
-`Parameter.data` now gives a watched parameter's aliases one shared count, which views inherit. NumPy, and an alias from before the optimizer, still pass it by.
+`Parameter.data` now gives a watched parameter's aliases one shared count, which views inherit. A call of `numpy()` makes every step compare. An alias from before the optimizer still passes it by.

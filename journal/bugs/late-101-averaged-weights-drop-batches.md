@@ -1,6 +1,6 @@
 # LATE 101: a swap of weights that is undone exactly drops sound batches
 
-**Open.** No fix has been tried.
+**Fixed.**
 
 ## How it showed
 
@@ -11,10 +11,15 @@ A loop validated with averaged weights, and put the run's back before it stepped
 
 The sums compare the parameters on their own thread, whenever a contribution is cut.
 
+## Fix
+
+A write that was counted after the last step cannot have touched the sum. The thread then goes by the samples that the steps took, and the next step compares all values. Assigning to `.data` counts as a write.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/late_101_validating_averaged_weights_drops_sound_batches.py) is expected to fail.
+`python/tests/test_swapped_weights.py`.
 
-## What is left
+## Cost, and what is left
 
-Ignore a write that came after the sum's last batch.
+Such a sum has no full comparison, so it counts even if a small edit through an alias from before the optimizer has touched it ([WRONG 60](wrong-60-loops-that-differ-from-one-process.md)).
+PyTorch counts a write when it has ended. A whole comparison that falls within the swap's first write still drops the sum.

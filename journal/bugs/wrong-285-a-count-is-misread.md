@@ -1,6 +1,6 @@
 # WRONG 285: Some ways of dividing a loss get the wrong weight
 
-**Narrowed.** The first two losses below are now refused, since a divisor that is not whole, beside another, may be a constant.
+**Fixed.** All these losses are refused, and the error asks for `step(weight=N)`.
 
 An independent test of batch weights found it, on two peers with batches of 3 and 6 rows. Each update differed from one process's, in silence.
 
@@ -17,6 +17,18 @@ An independent test of batch weights found it, on two peers with batches of 3 an
 
 Two losses that were exact at 31daad28 are refused for like reasons: `losses.sum(0).mean()` with time as the first dimension, and a model's own `(losses / tokens).sum()`.
 
-## What is left
+## Fix
 
-The other two. No fix was tried, since the loop's other divisors may be the number of accumulated batches. `step(weight=N)` makes all of these exact. `test_spellings.py` has the expected failure.
+The first two are refused at once, since a divisor that is not whole, beside another, may be a constant.
+
+The others need no reading of their divisors. If the rows are the right weight, batches with as many rows have their losses scaled alike. A term's scale is the gradient that reaches it, times the single numbers that its values were multiplied by just before their reduction.
+A step is refused if no term has the scale that one had in the first such batch. Weights whose sum or mean over each batch is 1 are compared likewise. If only some terms' scales go up and down, `step()` warns that no weight is exact.
+
+## Tests
+
+`python/tests/test_hidden_counts.py`, which also has losses that look alike and must not be refused.
+
+## Cost, and what is left
+
+It takes two unlike batches to show a count, so those before the refusal have counted by their rows. On a card the check is made in the steps that wait anyway, and in every 64th.
+A loop that multiplies its whole loss by a changing number must now give `weight`, since that cannot be told from a count. Terms under a root or in a ratio are not compared.

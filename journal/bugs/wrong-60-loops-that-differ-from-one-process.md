@@ -5,13 +5,25 @@
 A loop that calls `model.forward` itself is now weighed rightly, and so are float labels in compiled code. Those that cannot be counted are refused, and so is a replayed CUDA graph of a model with an `Embedding`.
 An edit through `.data` is noticed. See [the design](../batch-weights.md).
 
+| the loop | what happens now |
+| --- | --- |
+| It clips or otherwise edits each batch's gradient before `step()` | It is refused. About 64 values of each gradient are kept after the backward pass, and each must be multiplied by the same number in every step, or by zero |
+| Its mean over tokens is a product | It is refused, as in [WRONG 285](wrong-285-a-count-is-misread.md) |
+| Its whole loss is fused | It is refused, whatever the model |
+| It replays a graph | It is refused, unless the last pass that was seen weighed by its rows |
+| It edits a parameter through `numpy()`, and undoes that | The edit costs its batch. `numpy()` marks a tensor's memory, and from then on every step compares all values |
+
+`python/tests/test_hidden_counts.py` and `test_swapped_weights.py` show these. Edits that are harmless but neither masks nor factors, such as a decay that is added by hand, now need `step(weight=N)`.
+
 ## What is left
 
 | the loop | cause | warned of? |
 | --- | --- | --- |
-| It clips each batch with its own code | A mean of clipped batches is not the clipped mean, and clipping looks like dividing by a count | no |
-| Its loss adds means over different counts | A batch has one weight | yes |
+| It clips in a hook, in one of several ranks, or beside `weight=` | A hook runs before the values are kept, ranks may add up their gradients, and `weight` hands in what the loop made | no |
+| Its mean is a product with normalised weights in compiled code, or it replays a graph from before the optimizer in a model with no `Embedding` | Autograd shows neither | no |
+| It undoes a small edit through an array or a `.data` from before the optimizer | Only a full comparison at every step would show it | no |
+| Its loss adds means over different counts | A batch has one weight, and an exact gradient would need a sum for each term | yes |
 
 ## Tests
 
-`python/tests/test_known_issues.py` has an expected failure for each.
+`python/tests/test_known_issues.py` has an expected failure for each row.

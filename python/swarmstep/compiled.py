@@ -83,6 +83,7 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
             term.counts_labels,
             term.is_staged,
             term.sums_labels,
+            _is_only_scaled(place),
             nodes.index(sources["input"]) if _shares_its_scores(term, sources) else -1,
         ]
         users = list(place.users)
@@ -94,6 +95,17 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
     if notes:
         module.recompile()
     return left
+
+
+def _is_only_scaled(loss: fx.Node) -> bool:
+    """Whether all that the graph does to it is linear."""
+    later, todo = set[fx.Node](), [loss]
+    while todo:
+        new = set(filter(_has_gradient, todo.pop().users)) - later
+        later |= new
+        todo += new
+    nodes = filter(None, (_example(it).grad_fn for it in later))
+    return all(means.is_linear(it) or "swarmstep" in it.name() for it in nodes)
 
 
 def _shares_its_scores(term: Term, sources: Any) -> bool:
@@ -223,13 +235,15 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
         module, declared = what.removeprefix("call "), count.clone() if is_declared else None
         one.compiled_calls[key] = Call(module, rows, bool(has_tokens), bool(has_items), declared, uses)
         return coefficient.clone()
-    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, scores, classes, places = numbers
+    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, is_linear, scores, classes, places = (
+        numbers
+    )
     call, kind = one.compiled_calls.get(key) or one.enclosing_call(), Kind(what)
     if holds_in_call if call else holds_in_loop:
         term = means.hidden(call) if kind == Kind.HIDDEN else Term(kind, call)
         if kind in (Kind.CROSS_ENTROPY, Kind.MEAN, Kind.DIVIDED_SUM):
             term = Term(kind, call, [count.clone()], bool(counts_labels), bool(is_staged), classes)
-        term.coefficient = coefficient.sum()
+        term.coefficient, term.is_linear = coefficient.sum(), bool(is_linear)
         term.sums_labels = bool(sums_labels or (call and call.has_tokens))
         if places and scores >= 0:
             node: Any = torch._C._current_autograd_node()

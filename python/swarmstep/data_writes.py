@@ -36,9 +36,9 @@ class Counter:
                 self._data = fresh
             return self._data.detach()
 
-    def release(self) -> None:
-        """Lets go of the parameter's memory."""
-        self._earlier_writes, self._data = self.writes(), None
+    def release(self, writes: int = 0) -> None:
+        """Lets go of the parameter's memory, and counts so many more writes."""
+        self._earlier_writes, self._data = self.writes() + writes, None
 
 
 def counter_of(parameter: Tensor) -> Counter:
@@ -59,6 +59,6 @@ def _intercept() -> None:
     def assign(parameter: Tensor, values: Tensor) -> None:
         _PYTORCHS_DATA.__set__(parameter, values)
         if (counter := _counters.get(id(parameter))) is not None:
-            counter.release()
+            counter.release(writes=1)
 
     torch.nn.Parameter.data = property(read, assign)  # type: ignore[assignment]

@@ -113,12 +113,12 @@ class Processor(Device):
 
     def checksums(self, values: Tensor) -> Iterator[Tensor]:
         for _, piece in _pieces(0, values):
-            yield torch.from_numpy(_core.checksums(piece.float().numpy().view(np.int32), _FACTORS))
+            yield torch.from_numpy(_core.checksums(_as_array(piece.float()).view(np.int32), _FACTORS))
 
     def upload(self, plane: _core.Plane, offset: int, into: Tensor) -> None:
         if into.dtype != torch.float32:
             return super().upload(plane, offset, into)
-        plane.read(offset, into.numpy())
+        plane.read(offset, _as_array(into))
         # So that autograd refuses a graph that was built on the old values.
         torch.autograd.graph.increment_version(into)
 
@@ -212,3 +212,8 @@ def for_one_thread(tensors: Iterable[Tensor]) -> list[Tensor]:
 def _pieces(offset: int, values: Tensor) -> Iterator[Part]:
     flat = values.view(-1)
     return ((offset + start, flat[start : start + PIECE_VALUES]) for start in range(0, len(flat), PIECE_VALUES))
+
+
+def _as_array(tensor: Tensor) -> Values:
+    """`numpy()` would leave a mark on the tensor's memory, which `edits.py` takes for an array of the loop's."""
+    return torch.from_dlpack(tensor).numpy()  # type: ignore[attr-defined,unused-ignore]

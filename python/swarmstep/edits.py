@@ -22,11 +22,9 @@ class _Sample:
 
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         alike: dict[tuple[torch.device, torch.dtype], list[Tensor]] = {}
-        for tensor in filter(_is_dense, (it.detach() for it in tensors)):
-            # Odd, or all might lie in one column.
-            stride = tensor.numel() // SAMPLED_VALUES | 1
-            view = tensor.as_strided([math.ceil(tensor.numel() / stride)], [stride])
-            alike.setdefault((tensor.device, tensor.dtype), []).append(view)
+        for tensor in tensors:
+            if (view := sampled(tensor.detach())) is not None:
+                alike.setdefault((tensor.device, tensor.dtype), []).append(view)
         self._groups = [
             (views, _bits(views), torch.zeros(1, dtype=torch.bool, device=place)) for (place, _), views in alike.items()
         ]
@@ -65,6 +63,7 @@ class Edits:
         self._trained_hash = self._frozen_hash = b""
         self._versions: list[int] | None = None
         self._sample = _Sample([])
+        self._not_in_numpy: list[Tensor] = []
         self.has_stale_frozen = True
         """Whether the frozen parameters must be loaded."""
         self.note_move()
@@ -75,13 +74,18 @@ class Edits:
         self.devices = [devices.at(place) for place in {it.device for it in self._all}]
 
     def note_load(self) -> None:
+        self._heed_numpy()
         self._trained_hash = _hash(self._trained)
         if self.has_stale_frozen:
             self._frozen_hash, self.has_stale_frozen = _hash(self._frozen), False
         self._versions, self._sample = self._current_versions(), _Sample(self._all)
+        self._not_in_numpy = [
+            it for it in self._all if it.is_cpu and _is_dense(it.detach()) and not _may_be_in_numpy(it)
+        ]
 
     def is_due(self) -> bool:
         """Whether this step should compare them."""
+        self._heed_numpy()
         self._wary_steps -= 1
         is_on_host = all(isinstance(it, devices.Processor) for it in self.devices)
         if (self._is_small and is_on_host) or self._wary_steps >= 0 or self._current_versions() != self._versions:
@@ -99,12 +103,42 @@ class Edits:
         self._versions = versions
         return is_edited
 
+    def are_found_between_steps(self) -> bool:
+        """A write that was counted since the last step has touched no batch so far, and may be undone before the next.
+        It spoils the comparison, so the steps' samples must do."""
+        versions = self._versions
+
+        def is_written() -> bool:
+            return versions is not None and self._current_versions() != versions
+
+        # The loop may begin to write during the comparison.
+        return (not is_written() and self.are_found() and not is_written()) or self._sample.has_differed()
+
     def stay_wary(self) -> None:
         """From now on every step compares them, so that an edit costs only its own batch."""
         self._wary_steps = math.inf
 
+    def _heed_numpy(self) -> None:
+        """Once the loop has an array of a parameter, it may write at any time."""
+        if any(map(_may_be_in_numpy, self._not_in_numpy)):
+            self.stay_wary()
+
     def _current_versions(self) -> list[int]:
         return [it._version for it in self._counted] + [it.writes() for it in self._data_counters]
+
+
+def sampled(tensor: Tensor) -> Tensor | None:
+    """A view of a few of its values, if it is dense."""
+    if not _is_dense(tensor):
+        return None
+    # Odd, or all might lie in one column.
+    stride = tensor.numel() // SAMPLED_VALUES | 1
+    return tensor.as_strided([math.ceil(tensor.numel() / stride)], [stride])
+
+
+def _may_be_in_numpy(tensor: Tensor) -> bool:
+    """`numpy()` fixes the size of a tensor's memory for good."""
+    return not tensor.untyped_storage().resizable()
 
 
 def _counts_writes(tensor: Tensor) -> bool:
@@ -119,6 +153,8 @@ def _is_dense(tensor: Tensor) -> bool:
     """Whether its values fill one stretch of memory, in any order."""
     if type(tensor) is not Tensor or tensor.layout != torch.strided or tensor.is_quantized:
         return False
+    if tensor.is_contiguous():
+        return tensor.numel() > 0
     last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
     return tensor.numel() == last + 1 > 0
 

@@ -21,6 +21,21 @@ _SELECTIONS = {"Index", "IndexSelect", "MaskedSelect"}
 _PARTIAL_REDUCTIONS = {"Mean", "Sum", "Nansum", "LinalgVectorNorm", "Norm", "Var", "Std", "Amax", "Max"}
 _LOG_PROBABILITIES = {"NllLoss", "NllLoss2D", "LogSoftmax"}
 _LAYERS = {"Addmm", "Mm", "Bmm", "Convolution", "Embedding"}
+_LINEAR = {
+    "Add",
+    "Sub",
+    "Rsub",
+    "Neg",
+    "Sum",
+    "Mean",
+    "Stack",
+    "Cat",
+    "ToCopy",
+    "Clone",
+    "View",
+    "Squeeze",
+    "Unsqueeze",
+}
 _IDENTITIES = ("_DDPSinkBackward", "BackwardHookFunctionBackward")
 
 
@@ -81,6 +96,13 @@ class Term:
     """What a hidden term is if it turns out to be a sum, which the code around it has divided."""
     is_divided_again: bool = False
     """Whether something other than its count divides it too."""
+    is_linear: bool = True
+    """Whether it is only added and scaled. Under a root, in a ratio or times a parameter, its coefficient says nothing
+    of a count."""
+    inner_scale: Count = 1.0
+    """The single numbers that its values were multiplied by just before they were reduced."""
+    top_weight: Count = 0.0
+    """If they were multiplied by many weights, what `_top_weight` makes of those."""
 
     @property
     def count(self) -> Count:
@@ -165,13 +187,14 @@ class Reader:
         self._hidden_sums: dict[Any, Term] = {}
 
     def read(self, loss: Tensor, call: Call | None) -> list[Term]:
-        todo: list[tuple[Any, int, Call | None, _Divisions]] = [(loss.grad_fn, loss.output_nr, call, ())]
+        todo: list[tuple[Any, int, Call | None, _Divisions, bool]] = [(loss.grad_fn, loss.output_nr, call, (), True)]
         seen = set()
         while todo:
-            node, output, call, divisions = todo.pop()
+            node, output, call, divisions, linear = todo.pop()
             if node is None or (node, output) in seen or not (inputs := _inputs(node)):
                 continue
             seen.add((node, output))
+            known = len(self._terms)
             call = node.metadata.get(("swarmstep", output), call)
             # The operator of `compiled.py` tells of its own term.
             numbers = [it for it in inputs if _holds_losses(*it) and "swarmstep" not in node.name()]
@@ -180,6 +203,7 @@ class Reader:
             elif len(numbers) == len(inputs):
                 is_division = _operation(node) == "Div" and inputs == [node.next_functions[0]]
                 divisions = ((node, call), *divisions) if is_division else divisions
+                linear = linear and is_linear(node)
             elif isinstance(node, torch.autograd.function.BackwardCFunction) or "::" in node.name():
                 numbers = [it for it in numbers if _inputs(it[0])]
                 # A function that is given losses is taken to pass them on, unless it shows terms of its own.
@@ -190,7 +214,9 @@ class Reader:
                     self._note_coefficient(term.if_sum, division, 0)
             else:
                 self._add_reduction(node, call, divisions)
-            todo += [(after, at, call, divisions) for after, at in reversed(numbers)]
+            for term in list(self._terms.values())[known:] if not linear else ():
+                term.is_linear = False
+            todo += [(after, at, call, divisions, linear) for after, at in reversed(numbers)]
         return list(self._terms.values())
 
     def _add(self, term: Term, node: Any, output: int = 0) -> Term:
@@ -219,11 +245,15 @@ class Reader:
             self._add(Term(Kind.PENALTY, call), node)
         elif reduction == MEAN:
             sizes = shape if origin.row_stage is None else _shape(*_inputs(origin.row_stage)[0])[:1]
-            self._add(origin.mean(call, math.prod(sizes)), node)
+            _read_products(self._add(origin.mean(call, math.prod(sizes)), node), node, origin)
         elif reduction == SUM and divisions:
-            self._add(*self._divided_sum(origin, divisions)).sums_labels = origin.total(call).sums_labels
+            term = self._add(*self._divided_sum(origin, divisions))
+            term.sums_labels = origin.total(call).sums_labels
+            _read_products(term, node, origin)
+        elif reduction == SUM:
+            _read_products(self._add(origin.total(call), node), node, origin)
         else:
-            self._add(origin.total(call) if reduction == SUM else Term(Kind.OTHER, call), node)
+            self._add(Term(Kind.OTHER, call), node)
 
     def _divided_sum(self, origin: Origin, on_the_way: _Divisions) -> tuple[Term, Any]:
         """The term, and the division at which it ends.
@@ -268,6 +298,47 @@ class Reader:
 def terms_at(node: Any) -> list[Term]:
     """Those that a `Reader` has found at this node, in the backward pass that is under way."""
     return [] if node is None else list(node.metadata.get("swarmstep terms", ()))
+
+
+def is_linear(node: Any) -> bool:
+    """Whether the node only adds its inputs, or scales one by something that has no gradient."""
+    return _operation(node) in _LINEAR or _constant_of(node) is not None
+
+
+def _constant_of(node: Any) -> str | None:
+    """The name under which a product or a quotient has saved the factor or divisor that has no gradient."""
+    if _operation(node) not in ("Mul", "Div") or len(_inputs(node)) != 1:
+        return None
+    return "other" if node.next_functions[0][0] is not None else "self" if _operation(node) == "Mul" else None
+
+
+def _read_products(term: Term, reduction: Any, origin: Origin) -> None:
+    """A count may hide in what the values were multiplied by, as in `(errors * mask / mask.sum()).sum()`."""
+    for node in () if term.may_be_weight else _first_inputs(reduction):
+        if not is_linear(node) or _operation(node) in ("Add", "Sub", "Rsub"):
+            return
+        if (name := _constant_of(node)) is None or _is_packed(node, name):
+            continue
+        value, divides = torch.as_tensor(getattr(node, f"_saved_{name}")).detach(), _operation(node) == "Div"
+        if value.is_nested or value.layout != torch.strided or value.is_complex():
+            continue
+        if value.ndim == 0:
+            term.inner_scale = term.inner_scale * value.float() ** (-1 if divides else 1)
+        elif value.numel() > 1 and value.is_floating_point() and not divides:
+            top = _top_weight(value, origin.are_log_probabilities)
+            term.top_weight = top.fmin(term.top_weight) if isinstance(term.top_weight, Tensor) else top
+
+
+def _top_weight(weights: Tensor, may_be_soft_labels: bool) -> Tensor:
+    """The largest, if their sum or their mean over the batch is 1, and otherwise NaN. It is 0 if they may have been
+    normalised row by row, which suits a mean over rows."""
+    tolerance = max(1e-4, 2 * torch.finfo(weights.dtype).eps)
+    total, (least, most) = weights.sum(dtype=torch.float32), weights.aminmax()
+    top = most.float()
+    if weights.ndim > 1 and (len(weights) > 1 or may_be_soft_labels):
+        rows = weights.flatten(1).sum(1, dtype=torch.float32)
+        top = top * ((least == most) | ((rows / rows[0] - 1).abs() > tolerance).any())
+    return top.where(((total - 1).abs() < tolerance) | ((total / weights.numel() - 1).abs() < tolerance), math.nan)
 
 
 def _operation(node: Any) -> str:

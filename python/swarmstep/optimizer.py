@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
 import torch
-from torch import nn
+from torch import distributed, nn
 
 from . import _core, clipping, devices
 from .data import checks
@@ -34,6 +34,8 @@ if TYPE_CHECKING:
 DROPS_BEFORE_WARNING = 5
 # A GradScaler halves its scale at each overflow, and may need a few dozen to find one that fits.
 OVERFLOWS_BEFORE_WARNING = 50
+# So seldom does a step wait for a card just to see how the loop scales its loss and its gradients.
+STEPS_BETWEEN_CHECKS = 64
 
 _Method = TypeVar("_Method", bound=Callable[..., Any])
 
@@ -100,6 +102,7 @@ class Optimizer(Member, torch.optim.Optimizer):
     _was_interrupted = False
     # What a framework has divided each batch's loss by. A step may have fewer batches.
     _divisor = 1
+    _weighed = 0
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -276,7 +279,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         used = self._used(batches, samples)
         overflowed, loss_scale = (number(it, card) for it in self._scaling())
         scale: Number = 1.0 if loss_scale is None else 1.0 / loss_scale
-        weighing = self._weigh(used, batches, mean_loss) if weight is None and used else None
+        weighing = self._weigh(used, batches, mean_loss, card is None) if weight is None and used else None
         if weighing:
             scale *= weighing.scale
             batch_weight, mean_loss = number(weighing.weight, card), weighing.loss
@@ -331,7 +334,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._hand_in([], 1.0, [])
         self._take_turn(reload=self._sums.finds_edits())
 
-    def _weigh(self, used: Sequence[Batch] | int, batches: int, loss: Number | None) -> Weighing:
+    def _weigh(self, used: Sequence[Batch] | int, batches: int, loss: Number | None, waits: bool) -> Weighing:
+        self._weighed += 1
         is_stream, call = isinstance(used, int), _scalers_call()
         step = Step(
             rows=[used] if isinstance(used, int) else [len(batch.rows) for batch in used],
@@ -340,8 +344,10 @@ class Optimizer(Member, torch.optim.Optimizer):
             has_others_rows=is_stream and self._ranks.may_stand_for_others(),
             loss_scale=1.0 if call is None else call["self"]._scale,
             shortfall=max(self._divisor / max(batches, 1), 1.0),
+            may_wait=waits or self._weighed % STEPS_BETWEEN_CHECKS == 0,
+            has_ranks=distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1,
         )
-        return self._tokens.weigh(step, loss, self._gradients.were_replayed)
+        return self._tokens.weigh(step, loss, self._gradients)
 
     def _card_to_run_ahead_of(self, samples: int | None) -> torch.device | None:
         """The model's device, if this step can do without its results.

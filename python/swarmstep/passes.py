@@ -4,12 +4,14 @@ PyTorch has no hook for the start of a pass, and by its end the labels have been
 """
 
 import functools
+import itertools
 import math
+import threading
 import weakref
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, cast
 
 import torch
 from torch import Tensor
@@ -21,6 +23,9 @@ from .means import Call, Count, Kind, Term
 readers: "weakref.WeakSet[object]" = weakref.WeakSet()
 """Losses are read only while this has a member."""
 _running: "dict[int, Pass]" = {}
+moments = itertools.count()
+"""Puts events in order."""
+_this_thread = threading.local()
 
 
 @dataclass(eq=False)
@@ -29,6 +34,8 @@ class Pass:
 
     is_look: bool
     """Whether it only returns its gradients, and adds nothing to `.grad`."""
+    roots: object = None
+    """Passes over the same losses have the same."""
     loss: Count = math.nan
     terms: list[Term] = field(default_factory=list)
     stated: Count | None = None
@@ -51,11 +58,18 @@ class Pass:
             if sums and (divided := next((it.if_sum for it in hiding if it.if_sum), None)):
                 divided.sums_labels = any(it.sums_labels for it in sums)
                 terms = [divided, *(it for it in terms if it not in sums)]
+            for term in terms:
+                term.is_linear &= all(it.is_linear for it in hiding)
             self.terms = [*terms, *(it for it in self.terms if it not in hiding and it not in terms)]
 
 
 def current() -> Pass | None:
     return _running.get(torch._C._current_graph_task_id())
+
+
+def has_run_since(moment: int) -> bool:
+    """Whether this thread has differentiated anything, even with `torch.func`."""
+    return getattr(_this_thread, "last_pass", -1) > moment
 
 
 def _hiding_terms() -> list[Term]:
@@ -71,16 +85,22 @@ def intercept() -> None:
     def watched(roots: Sequence[Any], *arguments: Any, **keywords: Any) -> Any:
         # A compiler traces backward passes on fake tensors.
         tensors = [it for it in roots if isinstance(it, Tensor) and it.grad_fn is not None and not is_fake(it)]
+        if tensors:
+            _this_thread.last_pass = next(moments)
         if not readers or not tensors or torch._C._functorch.get_interpreter_stack():
             return run(roots, *arguments, **keywords)
         # A reentrant checkpoint runs a pass of its own inside the loop's.
         outer = current()
-        one = outer or Pass(is_look=not keywords.get("accumulate_grad"))
+        names = tuple((cast(Any, it.grad_fn)._sequence_nr(), it.output_nr) for it in tensors)
+        one = outer or Pass(not keywords.get("accumulate_grad"), names)
         with ExitStack() if outer else one.at_end as hooks:
             losses = [it for it in tensors if it.numel() == 1]
             one.reveal([term for it in losses for term in means.Reader(hooks).read(it, one.enclosing_call())])
             if losses and not outer:
                 one.loss = sum(it.detach().sum().to(losses[0].device) for it in losses)
+            if not losses and not outer:
+                # The loop has brought the gradient of a loss that it made elsewhere.
+                one.terms.append(Term(Kind.HIDDEN, None, coefficient=1.0))
             for root in tensors:
                 _follow(one, root.grad_fn, hooks)
             return run(roots, *arguments, **keywords)

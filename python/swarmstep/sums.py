@@ -108,7 +108,7 @@ class Sums:
         """Whether the loop has changed parameters. Unless the caller `insists`, that may come out only later."""
         with self.lock:
             self._is_compared = insists or self._edits.is_due()
-            return self._is_compared and self._compare()
+            return self._is_compared and self._compare(self._edits.are_found)
 
     def add(self, ids: int | list[tuple[int, int]], verdict: Verdict, buffer_growth: float) -> None:
         """Answers the turn with a batch, and adds its gradient to the sum that the node names."""
@@ -136,8 +136,8 @@ class Sums:
             if has_earlier_cut:
                 self._deliver()
 
-    def _compare(self) -> bool:
-        is_edited = self._edits.are_found()
+    def _compare(self, finds_edits: Callable[[], bool]) -> bool:
+        is_edited = finds_edits()
         for total in self._sums.values():
             if is_edited and not total.is_compared:
                 total.drop("parameters_changed")
@@ -180,7 +180,7 @@ class Sums:
                 stack.enter_context(device.aside(mark))
             self._collect(total, waits=True)
             if not total.is_compared:
-                self._compare()
+                self._compare(self._edits.are_found_between_steps)
             for outcome in total.outcomes.values():
                 if outcome.drop_reason:
                     self._node.count_dropped(outcome.drop_reason)

@@ -15,6 +15,8 @@ from torch import Tensor, nn
 from . import calls, compiled, passes
 from .corrections import Corrections
 from .errors import WeightError
+from .gradient_edits import GradientEdits
+from .gradients import Gradients
 from .means import Count
 from .passes import Pass
 from .weighing import Share, Step, Weigher, are_equal
@@ -47,6 +49,9 @@ class Tokens:
         self.cleared_passes = 0
         """How many passes' gradients have been cleared so far."""
         self._passes: list[Pass] = []
+        self._edits = GradientEdits(parameters)
+        # The weight and the rows of the last pass's step, which a CUDA graph may replay. NaN if it was not weighed.
+        self._last_read: tuple[Count, int] = (0, 0)
         self.clear()
         self._hooks = calls.watch(model) + [
             it.register_hook(functools.partial(self._arrive, at))  # type: ignore[no-untyped-call]
@@ -67,7 +72,7 @@ class Tokens:
     def clear(self) -> None:
         """The gradients have been cleared."""
         self.cleared_passes += len(self._passes)
-        self._passes = []
+        self._passes, self._cleared_at = [], next(passes.moments)
         # Those of `torch.autograd.grad`. They are only a look at the gradient, unless the loop has no others.
         self._looks: list[Pass] = []
         self._corrections = Corrections(self._parameters)
@@ -75,18 +80,42 @@ class Tokens:
         self._early: list[tuple[int, Tensor]] = []
         self._excess: float | None = None
 
-    def weigh(self, step: Step, loss: Count | None, was_replayed: Callable[[], bool]) -> Weighing:
+    def weigh(self, step: Step, loss: Count | None, gradients: Gradients) -> Weighing:
         """Raises `WeightError` if that cannot be done. Waits for the device if there are several passes or terms."""
-        if not (ours := self._passes or self._looks):
-            if self.weigher.takes_tokens and was_replayed():
-                self.weigher.refuse("no backward pass was seen to make its gradient, as when a CUDA graph is replayed")
-            return Weighing(None, 1.0, loss)
+        if not (ours := self._passes or list({it.roots: it for it in self._looks}.values())):
+            stated, self.stated = self.stated, None
+            if stated is None:
+                self._check_unread(gradients)
+            return Weighing(stated, 1.0, loss)
         if self.stated is not None:
             ours[-1].stated, self.stated = self.stated, None
         weight, scale, evens, is_in_doubt = self.weigher.decide(ours, step)
+        self._last_read = sum(step.rows) if weight is None else weight, sum(step.rows)
+        if self._passes and all(it.stated is None for it in ours):
+            self._check_edits(step)
         if evens:
             loss = self._even(loss, float(step.loss_scale))
         return Weighing(weight, scale, loss if loss is None or scale == 1 else loss * scale, is_in_doubt)
+
+    def _check_unread(self, gradients: Gradients) -> None:
+        """No pass has reached the parameters. The rows are the weight only if nothing hints at another."""
+        if self.weigher.takes_tokens or passes.has_run_since(self._cleared_at):
+            is_unknown = gradients.collect()
+        else:
+            is_unknown = gradients.were_replayed() and float(self._last_read[0]) != self._last_read[1]
+        if is_unknown:
+            self.weigher.refuse(
+                "no backward pass was seen to make its gradient, as with torch.func, a copy of the model, or a CUDA "
+                "graph that is replayed"
+            )
+
+    def _check_edits(self, step: Step) -> None:
+        kind = len(self._passes), step.batches, sum(step.rows)
+        if step.may_wait and not step.has_ranks and self._edits.differ(kind, float(step.loss_scale)):
+            self.weigher.refuse(
+                "the loop edits each batch's gradient differently. If it clips, remove that, which would bias the "
+                "result, and have the organiser set clip_norm. To hand in the gradient as it is"
+            )
 
     def _arrive(self, at: int, gradient: Tensor | None) -> None:
         """A backward pass has worked out a parameter's gradient."""
@@ -107,6 +136,7 @@ class Tokens:
     def _begin(self, one: Pass) -> None:
         if self._passes and self._were_discarded():
             self.clear()
+        self._last_read = math.nan, 0
         if tell := self.on_pass():
             tell()
         if one.is_look:
@@ -128,6 +158,7 @@ class Tokens:
             if excess := self._excess_of_last_pass():
                 self._corrections.add(at, gradient, excess)
         self._corrections.note_gradients()
+        self._edits.note_gradients()
 
     def _excess_of_last_pass(self) -> float:
         if self._excess is None:

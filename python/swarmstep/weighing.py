@@ -1,5 +1,6 @@
 """Decides what a step weighs from the terms of its losses, or refuses it. See journal/batch-weights.md."""
 
+import itertools
 import math
 import warnings
 from collections.abc import Iterable, Sequence
@@ -31,6 +32,10 @@ class Step(NamedTuple):
     """A `GradScaler`'s."""
     shortfall: float
     """What a framework has divided each loss by, over the number of batches that came."""
+    may_wait: bool = True
+    """Whether checks that have to wait for the device are due."""
+    has_ranks: bool = False
+    """Whether the process is one of several ranks, which may add up their gradients."""
 
 
 class Decision(NamedTuple):
@@ -105,6 +110,10 @@ class Weigher:
         self.takes_tokens, self._advice = takes_tokens, advice
         self._counts_by_rows: dict[tuple[int, int], set[float]] = {}
         self._proportions: dict[tuple[str, int], list[float]] = {}
+        self._scales: dict[object, list[float]] = {}
+        self._last_scales: dict[object, list[float]] = {}
+        # Whether all weights in the losses so far were normalised over their batch. Any can be so by chance.
+        self._normalises = True
         self._is_inexact = False
         # Of the first steps with one term: its coefficient, and that times the rows over its count.
         self._lone_terms: list[tuple[float, float]] = []
@@ -127,7 +136,17 @@ class Weigher:
         if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
             self._check_lone_term(shares[0], step)
             return Decision(shares[0].weight, 1.0)
-        return self._combine(shares, step, may_even=not passes[0].is_look)
+        decision = self._combine(shares, step, may_even=not passes[0].is_look)
+        if passes[0].is_look and len(counted) > 1:
+            self._check_looks(counted, decision, step)
+        return decision
+
+    def _check_looks(self, shares: Sequence[Share], decision: Decision, step: Step) -> None:
+        """The loop may have used any of the results of `autograd.grad`, unless they add up to one mean."""
+        is_mean = are_equal([sum(it.coefficient for it in shares) * decision.scale, float(step.loss_scale)], _ROUGH)
+        weights = {float(it.weight) for it in shares}
+        if not is_mean and decision.weight != sum(step.rows) and weights != {decision.weight}:
+            self.refuse("autograd.grad was called on several losses, which are not seen to be parts of one mean")
 
     def _combine(self, shares: Sequence[Share], step: Step, may_even: bool) -> Decision:
         """For a step of several terms, some of which have counts."""
@@ -183,21 +202,26 @@ class Weigher:
                 self.refuse("its loss is divided more than once, and not first by a whole number")
 
     def _check_lone_term(self, share: Share, step: Step) -> None:
-        if len(self._lone_terms) < _WATCHED_STEPS and (count := float(share.weight)):
+        is_early = len(self._lone_terms) < _WATCHED_STEPS
+        if share.terms[0].is_divided_again:
+            self._check_scales("divided again", share.terms, step)
+        if (is_early or step.may_wait) and (count := float(share.weight)):
             coefficient = share.coefficient / float(step.loss_scale)
             for_a_row = coefficient * sum(step.rows) / count
             if any(
                 are_equal([1.0, for_a_row, it[1]]) and not are_equal([coefficient, it[0]]) for it in self._lone_terms
             ):
                 self.refuse("its loss is a mean over labels that has been multiplied by their count")
-            self._lone_terms.append((coefficient, for_a_row))
+            if is_early:
+                self._lone_terms.append((coefficient, for_a_row))
 
     def _refuse_unreadable(self, share: Share) -> None:
         for term in (it for it in share.terms if not it.factors):
             has_tokens = term.call is not None and term.call.has_tokens
-            may_have_tokens = term.call is None and self.takes_tokens and not share.leads
+            is_all = all(it.kind == Kind.HIDDEN for it in share.terms)
+            may_have_tokens = term.call is None and (self.takes_tokens or is_all) and not share.leads
             if term.kind == Kind.HIDDEN and (has_tokens or may_have_tokens):
-                self.refuse("its loss is fused, or does not show which labels it leaves out")
+                self.refuse("its loss is fused or detached, or does not show which labels it leaves out")
             if has_tokens and not any(it.factors for it in share.terms):
                 self.refuse("its rows have many labels, and its loss is neither a mean nor a sum over a count")
 
@@ -215,6 +239,33 @@ class Weigher:
                     self.refuse("its loss is the mean of more or fewer values than another's with as many rows")
                 if before - counts and counts - before:
                     self._tell_that_no_weight_is_exact()
+            if not step.has_others_rows:
+                self._check_scales((size, len(group), len(shares), sum(rows), step.shortfall), terms, step)
+
+    def _check_scales(self, kind: object, terms: Sequence[Term], step: Step) -> None:
+        """A loss that is scaled otherwise than the first of its kind may have been divided by a count, in any way.
+        One term that has kept its scale shows that it has not, so the others' may follow a schedule."""
+        if not step.may_wait or not terms or not all(it.is_linear for it in terms):
+            return
+        scales = [abs(_coefficient(it) * float(it.inner_scale)) / (float(step.loss_scale) or math.nan) for it in terms]
+        finite = [it if math.isfinite(it) else 0.0 for it in scales]
+        weights = [float(it.top_weight) for it in terms]
+        self._normalises &= not any(map(math.isnan, weights))
+        for name, values in ("scales", finite), ("weights", weights if self._normalises else []):
+            if now := [it for it in values if it]:
+                pairs = itertools.product(self._scales.setdefault((name, kind), now), now)
+                if not any(are_equal(it, _precision(terms)) for it in pairs):
+                    self.refuse("its loss is multiplied or divided by a number that changes from batch to batch")
+        if len(terms) > 1 and all(finite):
+            self._check_that_scales_follow_a_schedule((kind, len(terms)), math.prod(finite))
+
+    def _check_that_scales_follow_a_schedule(self, kind: object, product: float) -> None:
+        """A schedule seldom turns round. What goes up, down and up again is taken for a count."""
+        last = self._last_scales.setdefault(kind, [product])
+        if not are_equal([last[-1], product]):
+            last[:] = *last[-3:], product
+            if [one < other for one, other in itertools.pairwise(last)] in ([True, False, True], [False, True, False]):
+                self._tell_that_no_weight_is_exact()
 
     def _check_sides(self, share: Share, rows: float) -> None:
         """A term without a count, such as a router's, is taken to go with the rows."""

@@ -251,7 +251,7 @@ def test_batchnorm_forgets_its_old_statistics_as_fast_as_in_one_process(office, 
     optimizer = office.first(model)
     while optimizer.epoch < 10:
         (model(torch.tensor([[0.0], [2.0]])).sum() * torch.rand(())).backward()
-        optimizer.step(samples=2)
+        optimizer.step(samples=2, weight=2)
     batches = 8 * optimizer.epoch
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99**batches, rel=1e-4)
     # A count beyond 2^24 is only as exact as a float32 mean.
@@ -264,7 +264,7 @@ def test_instancenorm_forgets_its_old_statistics_as_fast_as_in_one_process(offic
     optimizer = office.first(model)
     while optimizer.epoch < 10:
         (model(torch.tensor([[[0.0, 2.0]]] * 2)).sum() * torch.rand(())).backward()
-        optimizer.step(samples=2)
+        optimizer.step(samples=2, weight=2)
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99 ** (8 * optimizer.epoch), rel=1e-4)
 
 

@@ -4,7 +4,8 @@ import pytest
 import torch
 import transformers
 from runs import KnownIssue
-from test_tokens import OwnCausal, batches, begin, bert, loss_of, replay
+from swarmstep import edits
+from test_tokens import INPUTS, LABELS, OwnCausal, batches, begin, bert, loss_of, replay
 
 pytestmark = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 60: it differs from one process")
 
@@ -16,10 +17,10 @@ def expect_equal(ours, one_process):
 
 def train_and_compare(office, build, loss, clip_norm=None):
     model, reference, optimizer = begin(office, build)
+    if clip_norm:
+        model.table.weight.register_hook(lambda it: it * min(1, clip_norm / it.norm()))
     for rows in batches(optimizer):
         loss(model, rows).backward()
-        if clip_norm:
-            model.table.weight.grad *= min(1, clip_norm / model.table.weight.grad.norm())
         optimizer.step()
         if optimizer.epoch >= 2:
             break
@@ -27,7 +28,7 @@ def train_and_compare(office, build, loss, clip_norm=None):
     expect_equal(model.parameters(), reference.parameters())
 
 
-def test_a_loop_that_clips_each_batch_with_its_own_code_gets_the_clipped_mean(office):
+def test_a_loop_that_clips_each_batch_in_a_hook_gets_the_clipped_mean(office):
     train_and_compare(office, OwnCausal, loss_of, clip_norm=0.05)
 
 
@@ -37,3 +38,25 @@ def test_a_loss_that_adds_means_over_different_counts_has_the_exact_gradient(off
         return loss_of(model, rows, next_sentence_label=torch.as_tensor(rows) % 2)
 
     train_and_compare(office, lambda: bert(transformers.BertForPreTraining), loss)
+
+
+def test_a_mean_over_tokens_that_compiled_code_writes_as_a_product_does_too(office):
+    @torch.compile(backend="aot_eager", fullgraph=True)
+    def product(scores, mask):
+        return (scores.square() * (mask / mask.sum())[..., None]).sum()
+
+    train_and_compare(office, OwnCausal, lambda model, rows: product(model.table(INPUTS[rows]), LABELS[rows] >= 0))
+
+
+def test_a_small_edit_through_an_array_from_before_the_optimizer_costs_its_batch(office, monkeypatch, recwarn):
+    monkeypatch.setattr(edits, "ALWAYS_READ_VALUES", 0)
+    office.init(model := torch.nn.Linear(64, 64), target_samples=4096)
+    array, optimizer = model.weight.detach().numpy(), office.first(model)
+    for change in [0] * edits.FIRST_STEPS + [1, 0]:
+        before = array[0, 1]
+        array[0, 1] += change
+        model(torch.rand(1, 64)).square().mean().backward()
+        optimizer.step(samples=1)
+        array[0, 1] = before
+    if not any("they are restored" in str(it.message) for it in recwarn):
+        raise KnownIssue("the edit is not noticed")

@@ -7,10 +7,9 @@ import swarmstep
 import torch
 import transformers
 from accelerate.state import AcceleratorState, GradientState
-from runs import ON_LOOPBACK, KnownIssue
+from runs import ON_LOOPBACK
 from swarmstep.frameworks.accelerate import Accelerator
 from swarmstep.frameworks.transformers import Trainer
-from test_known_issues import train_and_compare
 from test_tokens import INPUTS, LABELS, ROWS, SGD, OwnCausal, assert_matches, batches, begin, train
 from test_weighing import count
 from torch.nn.functional import cross_entropy
@@ -136,29 +135,3 @@ def test_a_trainers_own_loss_may_divide_by_the_accumulation(office, connected):
     trainer = Dividing(model, settings, lambda rows: {"rows": rows}, range(ROWS), until_epoch=2, **joining)
     trainer.train()
     assert_matches(model, reference, office.cleanup.enter_context(trainer.swarm), entropy)
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 285: the count is misread")
-@pytest.mark.parametrize(
-    "loss",
-    [
-        lambda model, rows: entropy(model, rows, "sum") / 0.693 / int((LABELS[rows] >= 0).sum()),
-        lambda model, rows: entropy(model, rows, "none").mean() / (LABELS[rows] >= 0).float().mean(),
-    ],
-    ids=["a constant divides first", "a mean over a mean"],
-)
-def test_a_loss_that_is_divided_in_two_steps_does_too(office, loss):
-    train_and_compare(office, OwnCausal, loss)
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 286: the pass that reaches the model has no loss")
-def test_a_loss_on_detached_scores_does_too(office):
-    model, _, optimizer = begin(office, OwnCausal)
-    loader = batches(optimizer)
-    while optimizer.epoch < 2:
-        scores = model.table(INPUTS[rows := next(loader)]).transpose(1, 2)
-        cross_entropy(leaf := scores.detach().requires_grad_(), LABELS[rows]).backward()
-        scores.backward(leaf.grad)
-        optimizer.step()
-    if any(it.weight != count(optimizer.rows_of(it.ids)) for seal in optimizer.seals() for it in seal.contributions):
-        raise KnownIssue("the batches do not weigh by their labels")
