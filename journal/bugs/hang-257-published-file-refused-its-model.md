@@ -1,6 +1,6 @@
 # HANG 257: a run from a published file refused the file's own model
 
-**Narrowed.** Found by an independent test of the clients and connectors.
+**Fixed.** Found by an independent test of the clients and connectors.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ transformers renames and fuses tensors as it loads them.
 
 ## Fix
 
-Plain renamings are read from the model's own conversions.
+Plain renamings are read from the model's own conversions. For fused experts, `fused.py` has those conversions take apart a tensor whose values are their own places. That shows where each of the file's tensors lies in the parameter.
 
 ## Tests
 
-`python/tests/test_published.py`, `test_a_file_may_have_names_that_transformers_changes_as_it_loads`.
+`python/tests/test_published.py`, `test_a_file_may_have_names_that_transformers_changes_as_it_loads` and `test_a_file_may_have_experts_that_transformers_fuses_as_it_loads`.
 
 ## Cost, and what is left
 
-A model that fuses or splits tensors, as Mixtral does, is still refused, and only after `init`. The error and the guide say to begin from `save_weights`.
+While it joins, a trainer needs a few more copies of one layer's experts. A model that splits tensors, or fuses others than experts, is still refused, and only after `init`. The error and the guide say to begin from `save_weights`.

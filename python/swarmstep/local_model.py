@@ -13,7 +13,7 @@ from .errors import ModelMismatchError
 from .gradients import has_gradient
 from .inventory import Inventory, Slot, real_view
 from .member import read
-from .records import Run
+from .records import Run, Tensor
 from .unshared import UnsharedBuffers, extra_places, saved_places, unsaved_places
 
 
@@ -22,8 +22,9 @@ class LocalModel:
 
     def __init__(self, model: nn.Module, run: Run) -> None:
         self.model = model
-        self._run = run
         self._inventory = Inventory(model)
+        run, self._pieces = matching.fuse(self._inventory, run)
+        self._run = run
         found = matching.match(self._inventory, run)
         trained, averaged, fixed = (
             [(tensor, found.slots[tensor.name]) for tensor in tensors if tensor.name in found.slots]
@@ -93,10 +94,18 @@ class LocalModel:
     def _load_parameters(self, parameters: _core.Plane, fixed: _core.Plane | None) -> None:
         if fixed is not None:
             for tensor, ours in self._frozen:
-                _copy(fixed, tensor.offset, ours)
+                self._load_one(fixed, tensor, ours)
         for tensor, ours in self._trained:
-            _copy(parameters, tensor.offset, ours)
+            self._load_one(parameters, tensor, ours)
         self._averaged.load(parameters)
+
+    def _load_one(self, plane: _core.Plane, tensor: Tensor, ours: torch.Tensor) -> None:
+        if not (pieces := self._pieces.get(tensor.name)):
+            return _copy(plane, tensor.offset, ours)
+        whole = ours.detach().contiguous()
+        for piece in pieces:
+            _copy(plane, piece.tensor.offset, piece.of(whole))
+        ours.detach().copy_(whole)
 
     def restore_buffers(self) -> None:
         """Takes back what a batch has made of the averaged buffers, so that the module is the state's again."""
@@ -141,7 +150,11 @@ class LocalModel:
                 f"{_first_of(frozen)} is frozen here and trained in the run: have the organiser list it under "
                 "`frozen`. If every peer's loop leaves it out of such batches on purpose, unfreeze it before step()"
             )
-        return [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
+        parts: list[devices.Part] = []
+        for tensor, whole in ((tensor, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None):
+            pieces = self._pieces.get(tensor.name, [])
+            parts += [(it.tensor.offset, _flat(it.of(whole))) for it in pieces] or [(tensor.offset, whole)]
+        return sorted(parts, key=lambda it: it[0])
 
     def changed_buffers(self, scale: float | None, samples: int, turn: _core.Turn) -> Changes:
         """More parts, for the averaged buffers, which undo the `scale` that all parts will be multiplied by.

@@ -1,12 +1,14 @@
 """Matching a model's tensors to a run's, and saying how they differ."""
 
 import sys
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
+from typing import Any
 
 import torch
 
-from . import base
+from . import base, fused
 from .errors import ModelMismatchError
 from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
 from .memory import shared_memory
@@ -35,6 +37,27 @@ class Match:
     """The trained tensors of a published file that the model does not have."""
     base: list[torch.Tensor]
     """The frozen parameters of which the run has only a hash."""
+
+
+def fuse(inventory: Inventory, run: Run) -> tuple[Run, dict[str, list[fused.Piece]]]:
+    """The run with one tensor for each parameter that transformers has made of a published file's, and their pieces."""
+    prefix, revert = _reverter(inventory)
+    if not run.is_published or revert is None:
+        return run, {}
+
+    def take_apart(name: str, whole: torch.Tensor) -> dict[str, torch.Tensor]:
+        return {prefix + key: it for key, it in revert({name.removeprefix(prefix): whole}).items()}
+
+    listed, renamed = {it.name: it for it in run.tensors + run.fixed}, _published_names(inventory, run)
+    found: dict[str, list[fused.Piece]] = {}
+    for name, slot in inventory.slots.items():
+        # Experts' matrices are stacked, so others need not be tried.
+        if slot.kind == "parameter" and slot.tensor.ndim == 3 and name not in listed and name not in renamed:
+            for piece in found.setdefault(name, fused.pieces(slot.tensor.shape, partial(take_apart, name), listed)):
+                listed[name] = replace(listed.pop(piece.tensor.name), name=name, shape=tuple(slot.tensor.shape))
+    ordered = sorted(listed.values(), key=lambda it: it.offset)
+    trained, fixed = (tuple(it for it in ordered if (it.group is None) == is_fixed) for is_fixed in (False, True))
+    return replace(run, tensors=trained, fixed=fixed), found
 
 
 def match(inventory: Inventory, run: Run) -> Match:
@@ -95,12 +118,20 @@ def _their_key(name: str, inventory: Inventory, prefix: str) -> str:
     return _key(inventory.unwrapped(name.removeprefix(UNSAVED_PREFIX)).removeprefix(prefix))
 
 
-def _published_names(inventory: Inventory, run: Run) -> dict[str, str]:
-    """The names that a published file has for the tensors that transformers renames as it loads them."""
+def _reverter(inventory: Inventory) -> tuple[str, Callable[..., Any] | None]:
+    """The prefix of a transformers model, and what turns its tensors back into those of its file."""
     revert = getattr(sys.modules.get("transformers.core_model_loading"), "revert_weight_conversion", None)
     kind = getattr(sys.modules.get("transformers.modeling_utils"), "PreTrainedModel", ())
-    prefix = next((prefix for prefix, it in inventory.modules.items() if isinstance(it, kind)), None)
-    if not run.is_published or revert is None or prefix is None:
+    for prefix, module in inventory.modules.items():
+        if revert is not None and isinstance(module, kind):
+            return prefix, partial(revert, module)
+    return "", None
+
+
+def _published_names(inventory: Inventory, run: Run) -> dict[str, str]:
+    """The names that a published file has for the tensors that transformers renames as it loads them."""
+    prefix, revert = _reverter(inventory)
+    if not run.is_published or revert is None:
         return {}
     # A tensor that is only renamed comes back as the same object. These have no values, so nothing is copied.
     blanks = {
@@ -110,7 +141,7 @@ def _published_names(inventory: Inventory, run: Run) -> dict[str, str]:
     }
     names = {id(blank): name for name, blank in blanks.items()}
     theirs = {tensor.name for tensor in run.tensors + run.averaged + run.fixed} | set(run.tied)
-    reverted = revert(inventory.modules[prefix], {name: it for name, it in blanks.items() if name not in theirs})
+    reverted = revert({name: it for name, it in blanks.items() if name not in theirs})
     return {
         prefix + names[id(it)]: prefix + name for name, it in reverted.items() if id(it) in names and name in theirs
     }
@@ -208,5 +239,8 @@ def _refuse(differences: list[str], run: Run) -> None:
         listed = "; ".join(shown) + (f"; and {more} more" if more > 0 else "")
         advice = "Ask the organiser for its code"
         if run.is_published:
-            advice += ". If the model fuses or splits tensors as it loads them, the run must begin from save_weights"
+            advice += (
+                ". If the model splits or fuses other tensors than experts as it loads them, the run must begin from "
+                "save_weights"
+            )
         raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. {advice}")

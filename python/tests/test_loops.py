@@ -134,6 +134,7 @@ TASKS = {name: Task(MODELS[name]) for name in ("causal", "masked", "seq2seq", "o
     "two means": Task(TwoMeans, lambda rows: {"labels": LABELS[rows] / VOCABULARY}),
     "side loss": Task(Detector, lambda rows: {"wanted": LABELS[rows]}),
     "added terms": Task(MODELS["masked"], loss=with_added_terms),
+    "own regression": Task(llama, loss=lambda model, batch: model(batch["input_ids"]).logits.square().mean() * 30),
     "own loss": Task(llama, loss=own),
     "own sum": Task(llama, loss=lambda model, batch: own(model, batch, reduction="sum") / tokens(batch)),
     "model's sum": Task(
@@ -176,21 +177,30 @@ class Volunteer:
         return self.loss(model, batch)
 
 
-def plain(it, office, narrows=False):
+def plain(it, office, narrows=False, looks=False):
     optimizer = swarmstep.Optimizer(it.model, it.joining["invitation"], **it.joining["peer"])
     office.cleanup.enter_context(optimizer)
-    batches = iter(optimizer.sampler(range(ROWS), 2))
+    batches, parameters = iter(optimizer.sampler(range(ROWS), 2)), list(it.model.parameters())
     while True:
         total = 0
         for _ in range(it.accumulation):
             loss = it.loss(it.model, it.collate(next(batches))) / it.accumulation
-            loss.backward(inputs=list(it.model.parameters()) if narrows else None)
+            if looks:
+                torch.autograd.grad(loss, parameters, retain_graph=True)
+                for parameter, gradient in zip(parameters, torch.autograd.grad(loss, parameters), strict=True):
+                    parameter.grad = gradient
+            else:
+                loss.backward(inputs=parameters if narrows else None)
             total += loss.detach()
         optimizer.step(batches=it.accumulation, loss=total)
 
 
 def with_inputs(it, office):
     plain(it, office, narrows=True)
+
+
+def with_a_second_look(it, office):
+    plain(it, office, looks=True)
 
 
 def with_trainer(it, office):
@@ -275,6 +285,10 @@ CASES = [
     ("added terms", "bare", 3, with_trainer),
     ("added terms", "compiled loss", 3, plain),
     ("own loss", "bare", 3, with_lightning),
+    ("own loss", "bare", 1, with_a_second_look),
+    ("own regression", "bare", 3, with_trainer),
+    ("own regression", "bare", 3, with_short_steps),
+    ("own regression", "compiled loss", 3, with_accelerate),
     ("own sum", "bare", 3, with_trainer),
     ("model's sum", "compiled", 3, plain),
     ("class weights", "compiled loss", 3, plain),

@@ -135,3 +135,14 @@ def test_a_file_may_have_names_that_transformers_changes_as_it_loads(office):
     original.save_pretrained(folder := office.folder / "hub")
     begin(office, load_file(folder / "model.safetensors"))
     assert_trains_and_exports(office, original, type(original).from_pretrained(folder))
+
+
+def test_a_file_may_have_experts_that_transformers_fuses_as_it_loads(office):
+    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2, "num_key_value_heads": 2}
+    config = transformers.MixtralConfig(**sizes, intermediate_size=8, vocab_size=32, num_local_experts=11)
+    torch.manual_seed(0)
+    original = transformers.MixtralForCausalLM(config).eval()
+    original.save_pretrained(folder := office.folder / "hub")
+    begin(office, load_file(folder / "model.safetensors"))
+    assert_trains_and_exports(office, original, model := type(original).from_pretrained(folder))
+    torch.testing.assert_close(model.state_dict(), original.state_dict(), atol=1e-7, rtol=1e-6)
