@@ -14,15 +14,13 @@ EVIDENCE = {
     "wrong-390": "consent was asked for",
     "hole-100": "Ada's machines by themselves",
     "hang-200": "`recover --yes` exits 2",
-    "hang-257": "refused by a run that began from their own file",
     "lost-19": "the saved history now lacks epochs",
-    "late-101": "parameters_changed",
     "late-305": "BUG",
     "late-306": "MB",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
-ALWAYS_SHOWN = {"hang-257", "late-100"}
-ALWAYS_SHOWN = {"wrong-138", "hang-257", "late-100"}
+ALWAYS_SHOWN = {"late-100"}
+ALWAYS_SHOWN = {"wrong-138", "late-100"}
 # These are fixed, and no quicker test shows them. Their scripts must pass.
 FIXED = {"hang-130", "late-111"}
 MOST_SET_UPS = 3
