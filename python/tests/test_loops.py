@@ -333,7 +333,7 @@ def test_each_update_of_two_unlike_volunteers_is_one_processs(office, name, wrap
         return task.batch(rows)
 
     trained = next(it for it in theirs.parameters() if it.requires_grad)
-    trained.register_post_accumulate_grad_hook(lambda _: has_compiled.set())
+    trained.register_hook(lambda _: has_compiled.set())
     model, loss = (WRAPPERS[wrapper](theirs), task.loss) if wrapper in WRAPPERS else (theirs, compiled(task.loss))
     joining = {"invitation": office.invite("ann", first.address), "peer": ON_LOOPBACK}
     with ThreadPoolExecutor(1) as pool:
