@@ -7,7 +7,7 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 export SWARMSTEP_UPNP := 0
 export SWARMSTEP_DHT := 0
 
-.PHONY: demo check test outside bugs planted audit lock
+.PHONY: demo check test models outside bugs planted audit lock
 .PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick test-upgrade test-open-bugs
 
 SIDE_BY_SIDE := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
@@ -44,6 +44,11 @@ lint: build venv
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	nice .venv/bin/python -m mypy
+
+# The larger models of finality, which take minutes each.
+models:
+	@.ci/toolchain
+	cargo test --locked --release --package swarmstep-protocol --lib finality::models -- --ignored
 
 test-quick: build
 	$(NEXTEST) --profile check

@@ -52,4 +52,4 @@ Neither of the two losses has a fix that keeps the other promises.
 
 Nor does any rule demand that epochs close during a storm: [HANG 21](hang-21-hung-mark-stops-the-host.md) stopped a swarm for 148 s in a run that passed.
 
-Read the "Excused" lines of a run before you trust its "Passed". The expected failure is `a_record_fails_if_only_an_open_bug_excuses_it`.
+Such a run's summary ends in "Failed as expected", but it exits with 0. The expected failure is `a_record_fails_if_only_an_open_bug_excuses_it`.

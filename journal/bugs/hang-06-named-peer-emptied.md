@@ -34,7 +34,7 @@ can bring the true charter, with addresses of its own choice. The invitation's p
 ## What is left
 
 It must be started with `--listen` and its old port, and calls must get through: a router is asked to forward the port only once the peer has the charter.
-That has no test. Otherwise give it a member's address with `--peer`.
+**No test reproduces it.** Otherwise give it a member's address with `--peer`.
 
-Four invitations together, revoked ones too, can hold all four places for charters, for a minute with each call. The expected failure is
-`four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer`, in `crates/node/src/net/tests/scouting.rs`. Beside three, the charter comes.
+Four invitations could hold all four places for charters, by sending nothing. There are now 64, and only a caller that has sent 1 MB needs one of the four:
+see `four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer`, in `crates/node/src/net/tests/scouting.rs`. A longer charter can still be kept out by four.

@@ -44,11 +44,10 @@ Those mends were then attacked in turn. Two more gaps are closed, with tests in 
 - A peer's directory had its 16 oldest connections, so a volunteer who held those hid all the others from `invite`. Volunteers now take turns there too (`net/members.rs`).
   The turns go by the pass that let each connection in, since a member can make a peer forget its list of passes by showing it 16,384 more.
 - A host name that could not be looked up did not count as silent, so one failed lookup and a member's refusal ended the search at once. It now does (`join.rs`).
+- A peer that had the charter stopped after 8 s if the only member that it had met claimed another version. If it knows a host name it now waits 23 s, and has looked that up by then.
 
-Two gaps are left. Their expected failures, in `scouting.rs`, are `nor_does_it_stop_a_peer_that_has_the_charter…` and `nor_is_its_relay_to_a_member_that_has_announced_no_address`.
-
-- A peer that already has the charter stops after 8 seconds if the only member that it has met claims another version, which is before it looks a name up again. Start it again.
-- A peer that has announced no address gives another's first, and that is taken for its own. So a member's relay to such a peer can still be named.
+One gap is left. Its expected failure, in `scouting.rs`, is `nor_is_its_relay_to_a_member_that_has_announced_no_address`.
+A peer that has announced no address gives another's first, and that is taken for its own. So a member's relay to such a peer can still be named.
 
 ## What is left
 

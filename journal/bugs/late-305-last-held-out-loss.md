@@ -1,6 +1,6 @@
 # LATE 305: a held-out loss that is reported just before leaving reaches nobody
 
-**Open.** No fix has been tried.
+**Fixed.** It is sent as the peer leaves.
 
 ## How it showed
 
@@ -11,10 +11,10 @@ A loop reported the finished model's loss and left. None of four dashboards show
 
 Evaluations are signed and sent once a second, and not on leaving (`crates/node/src/net/evaluations.rs`).
 
+## Fix
+
+A peer that has reported signs its last report, and sends it on up to 16 links, before it closes them.
+
 ## Tests
 
-[Its script](../../outside/bugs/open/late_305_last_held_out_loss_reaches_nobody.py) is expected to fail.
-
-## What is left
-
-Sign it, record it and send it on all links when the peer leaves.
+`test_a_held_out_loss_that_is_reported_just_before_leaving_reaches_the_others`, in `python/tests/test_watching.py`.

@@ -15,7 +15,6 @@ EVIDENCE = {
     "hole-100": "Ada's machines by themselves",
     "hang-200": "`recover --yes` exits 2",
     "lost-19": "the saved history now lacks epochs",
-    "late-305": "BUG",
     "late-306": "MB",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.

@@ -70,3 +70,12 @@ def test_the_status_counts_down_to_the_end_of_the_schedule(office):
     durations = [record["duration_s"] for record in status["history"] if record["duration_s"] is not None]
     assert 92 * min(durations) <= status["time_left_s"] <= 92 * max(durations)
     assert "92 epochs, about" in command("status", "--dir", peer.folder)
+
+
+def test_a_held_out_loss_that_is_reported_just_before_leaving_reaches_the_others(office):
+    office.init(4)
+    first = office.first()
+    for name in ("ada", "ben", "cleo"):
+        with office.join(name, first.address, vote=False) as peer:
+            peer.report_held_out_loss(1.5)
+        wait_until(lambda name=name: name in first.status()["held_out"])

@@ -31,7 +31,11 @@ impl fmt::Display for Report {
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
             writeln!(f, "Broken: {violation}")?;
         }
-        let verdict = if self.passed() { "Passed" } else { "FAILED" };
+        let verdict = match (self.passed(), self.excuses.iter().find_map(|it| it.excuse.known_issue())) {
+            (false, _) => "FAILED".into(),
+            (true, Some(issue)) => format!("Failed as expected, by known issue {issue}"),
+            (true, None) => "Passed".into(),
+        };
         write!(f, "{verdict}: {} violations, {} events missed.", self.violations.len(), self.events_missed.len())
     }
 }

@@ -28,8 +28,11 @@ use crate::transport::{RawTransport, Socket, multiaddr, socket_address};
 use crate::tuning::HANDSHAKE_TIMEOUT;
 
 const MAX_HANDSHAKES: usize = 128;
-/// Each may be as long as the longest charter.
-const MAX_PARCELS: usize = 4;
+const MAX_PARCELS: usize = 64;
+/// The charter of a model with a billion parameters has less.
+const SHORT_PARCEL_BYTES: u64 = 1 << 20;
+/// So many may be as long as the longest charter. A caller gets such a place only once it has sent a short one's worth.
+const MAX_LONG_PARCELS: usize = 4;
 
 /// It is followed by its length, as 64 bits. That is how it is found, since a dialler writes before it has its answer.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +64,7 @@ pub(crate) async fn await_charter(
     }
     let identity = Identity::generate();
     let (handshakes, parcels) = (Pool::new(MAX_HANDSHAKES, WhenFair::Evict), Pool::new(MAX_PARCELS, WhenFair::Refuse));
+    let long_parcels = &Pool::new(MAX_LONG_PARCELS, WhenFair::Refuse);
     let (identity, parcels, mut calls) = (&identity, &parcels, FuturesUnordered::new());
     loop {
         tokio::select! {
@@ -71,7 +75,8 @@ pub(crate) async fn await_charter(
                 let asking = handshakes.admit(source_of(caller.ip()), timeout(HANDSHAKE_TIMEOUT, asking));
                 calls.push(async move {
                     let (volunteer, stream) = asking?.await?.ok()?.ok()?;
-                    let taken = parcels.admit(volunteer, timeout(TIME_LIMIT, take(stream, invitation)))?.await?.ok()?;
+                    let reading = timeout(TIME_LIMIT, read(stream, volunteer, long_parcels));
+                    let taken = parcels.admit(volunteer, reading)?.await?.ok()?.and_then(|it| open(&it, invitation));
                     let (charter, directory) = taken.inspect_err(|error| debug!(%error, "no charter")).ok()?;
                     Some((charter, directory.addresses_from(caller).collect()))
                 });
@@ -101,10 +106,21 @@ async fn ask(
     }
 }
 
-/// The caller need not be trusted: the invitation names the charter's hash.
-async fn take(stream: impl Socket, invitation: &Invitation) -> Result<(SignedCharter, Directory), ErrandError> {
+async fn read(
+    mut stream: impl Socket,
+    caller: VolunteerKey,
+    long_parcels: &Pool<VolunteerKey>,
+) -> Result<Vec<u8>, ErrandError> {
     let mut bytes = Vec::new();
-    stream.take(MAX_CHARTER_BYTES).read_to_end(&mut bytes).await?;
+    if (&mut stream).take(SHORT_PARCEL_BYTES).read_to_end(&mut bytes).await? as u64 == SHORT_PARCEL_BYTES {
+        let (mut rest, busy) = (stream.take(MAX_CHARTER_BYTES), || io::Error::from(io::ErrorKind::ResourceBusy));
+        long_parcels.admit(caller, rest.read_to_end(&mut bytes)).ok_or_else(busy)?.await.ok_or_else(busy)??;
+    }
+    Ok(bytes)
+}
+
+/// The caller need not be trusted: the invitation names the charter's hash.
+fn open(bytes: &[u8], invitation: &Invitation) -> Result<(SignedCharter, Directory), ErrandError> {
     let unpack = || {
         let (before, length) = bytes.split_last_chunk()?;
         let start = before.len().checked_sub(u64::from_le_bytes(*length).try_into().ok()?)?;

@@ -19,6 +19,8 @@ use crate::Ed25519Verifier;
 
 /// Of more volunteers, those count who have evaluated the newest states.
 pub(crate) const MAX_EVALUATORS: usize = 8;
+/// An evaluator that leaves tells so many links, since some of those may be leaving too.
+const LAST_LINKS: usize = 16;
 
 impl Evaluation {
     fn digest(&self, run: &Run) -> Hash {
@@ -87,6 +89,13 @@ impl State {
 }
 
 impl Network {
+    /// A peer that leaves has no later second in which to tell the other links.
+    pub(super) fn spread_last_evaluations(&mut self) {
+        if self.admission.evaluations.has_reported() {
+            (0..LAST_LINKS).for_each(|_| self.spread_evaluations());
+        }
+    }
+
     /// Call each second.
     pub(super) fn spread_evaluations(&mut self) {
         let admission = self.admission.clone();

@@ -100,8 +100,10 @@ impl Network {
                 self.sessions.signal(link, Signal::WhoIs(unknown.clone()));
             }
         }
+        // A name may yet lead to members of this version.
+        let looking_seconds = if self.members.host_names.is_empty() { 0 } else { LOOK_EVERY_SECONDS };
         if let Some(theirs) = self.admission.only_other_version()
-            && VERSION_VERDICT_SECONDS.contains(&self.members.up_seconds)
+            && VERSION_VERDICT_SECONDS.contains(&self.members.up_seconds.saturating_sub(looking_seconds))
         {
             self.give_up(JoinError::Version { ours: swarmstep_protocol::VERSION, theirs });
         }

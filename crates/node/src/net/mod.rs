@@ -291,6 +291,7 @@ impl Network {
 
     /// Gives the messages that are under way a moment to arrive, and the router a moment to close its port.
     pub(crate) async fn close(mut self) {
+        self.spread_last_evaluations();
         let closed = OptionFuture::from(self.port_mapping.take().map(PortMapping::close));
         let drained = async {
             while !self.sessions.is_empty() {

@@ -115,7 +115,6 @@ async fn a_named_member_that_claims_another_version_keeps_no_newcomer_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue LATE 1")]
 async fn nor_does_it_stop_a_peer_that_has_the_charter_and_has_yet_to_look_a_name_up_again() {
     let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", ONLY_NEWER)).await;
     let (mut peer, honest) = (Host::new().await, Host::with(public()).await);
@@ -124,7 +123,7 @@ async fn nor_does_it_stop_a_peer_that_has_the_charter_and_has_yet_to_look_a_name
     let name = format!("localhost:{}", honest.address.port()).parse().unwrap();
     peer.order(|network| network.look_for(vec![name]));
     let next = peer.first(|event| matches!(event, Met(_) | NetEvent::Barred(_)).then_some(event)).await;
-    assert!(matches!(next, Met(_)), "known issue LATE 1: {next:?}");
+    assert!(matches!(next, Met(_)), "{next:?}");
 }
 
 #[tokio::test]
@@ -201,8 +200,7 @@ async fn gets_the_charter_beside(stallers: u8, calls: usize) -> bool {
 
 #[tokio::test]
 #[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
-#[should_panic(expected = "known issue HANG 6")]
 async fn four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer() {
     assert!(gets_the_charter_beside(3, 25).await, "three leave a place free");
-    assert!(gets_the_charter_beside(4, 5).await, "known issue HANG 6: they hold every place for a charter");
+    assert!(gets_the_charter_beside(4, 5).await, "they hold every place for a charter");
 }
