@@ -10,14 +10,14 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | | what happened | now |
 | --- | --- | --- |
 | [LOST 1](lost-01-forged-checkpoint-saved.md) | any member could have weights of its own called saved | fixed |
-| [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md) | sound disks deleted saved checkpoints after a recovery or a fork | a limit |
+| [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md) | sound disks deleted saved checkpoints after a recovery or a fork | fixed |
 | [LOST 3](lost-03-recover-gives-up-unsaid.md) | `recover` says that nothing saved is lost, and gives up saved checkpoints | fixed |
 | [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | a limit |
 | [LOST 5](lost-05-lost-copies-still-count.md) | a copy that had rotted or been removed still counted | fixed |
 | [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
 | [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | **narrowed** |
 | [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
-| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | a limit |
+| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | **narrowed** |
 | [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
 | [LOST 11](lost-11-old-run-cannot-be-exported.md) | in an old run, `export` and `recover` time out on the log of handovers | fixed |
 | [LOST 12](lost-12-backed-epochs-on-full-disks.md) | on full disks peers tell backed epochs that are on no disk | fixed |
@@ -33,7 +33,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 24](lost-24-journal-replays-a-dead-branch.md) | a journal that forked was replayed along its dead branch | fixed |
 | [LOST 25](lost-25-file-not-found-in-the-replay.md) | a file that was not found for a moment during the replay gave up the backed epochs | fixed |
 | [LOST 26](lost-26-unopened-update-beside-a-sleeper.md) | a holder that could not open one update took a sleeper's branch and deleted its journal | fixed |
-| [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | a limit |
+| [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | **narrowed** |
 | [LOST 28](lost-28-older-program-erases-an-order.md) | an older program erased a folder's order, and every anchor since | fixed |
 | [LOST 29](lost-29-restored-signer-votes-again.md) | a warrant's only signer was restored from a backup, and forked the log with the old voters | fixed |
 | [LOST 100](lost-100-late-rollback.md) | a late rollback goes to a checkpoint that every holder has deleted | fixed |
@@ -44,7 +44,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 105](lost-105-backed-on-a-broken-journal.md) | epochs are backed on journals that are deleted or rotted | **narrowed** |
 | [LOST 106](lost-106-cache-deletes-users-shards.md) | the cache deleted the user's own shards | fixed |
 | [LOST 201](lost-201-offline-recovery-ends-the-chosen-history.md) | a recovery with the key offline ends the history that was chosen | fixed |
-| [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | **open** |
+| [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | fixed |
 
 ## Wrong answers
 
@@ -90,13 +90,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 100](wrong-100-voters-miss-a-plain-rollback.md) | voters who missed a plain rollback answer from the undone state | fixed |
 | [WRONG 101](wrong-101-ended-with-a-discarded-branch.md) | a trainer is told that the run has ended, with a discarded branch in its model | fixed |
 | [WRONG 102](wrong-102-backed-behind-a-cut.md) | a peer that is cut off calls old parameters backed | fixed |
-| [WRONG 103](wrong-103-last-state-of-two-is-never-saved.md) | a run that ends with two peers online never saves its last state | **narrowed** |
+| [WRONG 103](wrong-103-last-state-of-two-is-never-saved.md) | a run that ends with two peers online never saves its last state | fixed |
 | [WRONG 104](wrong-104-offline-export-gives-undone-weights.md) | `export --offline` writes weights that a rollback undid | fixed |
 | [WRONG 105](wrong-105-two-peers-in-one-folder.md) | with `lock` deleted, two peers share a key and back two histories | fixed |
 | [WRONG 106](wrong-106-export-says-that-nothing-is-saved.md) | `export` says that nothing is saved, when it cannot know | fixed |
 | [WRONG 107](wrong-107-spike-warning-names-a-deleted-checkpoint.md) | the warning of a spike names a checkpoint that no disk has | **narrowed** |
-| [WRONG 108](wrong-108-saved-is-none-after-a-rollback.md) | `saved` is `None` for the checkpoint that a rollback went back to | **narrowed** |
-| [WRONG 109](wrong-109-long-absence-leaves-a-state.md) | a long absence leaves a state on a holder's disk for good | **open** |
+| [WRONG 108](wrong-108-saved-is-none-after-a-rollback.md) | `saved` is `None` for the checkpoint that a rollback went back to | fixed |
+| [WRONG 109](wrong-109-long-absence-leaves-a-state.md) | a long absence leaves a state on a holder's disk for good | fixed |
 | [WRONG 110](wrong-110-wrapped-model-weighs-double.md) | a wrapped model weighed double | fixed |
 | [WRONG 111](wrong-111-side-loss-sets-the-weight.md) | a side loss set the whole batch's weight | fixed |
 | [WRONG 112](wrong-112-two-tasks-lose-their-coefficients.md) | two tasks lost their coefficients | fixed |
@@ -115,7 +115,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 125](wrong-125-held-out-rows-trained-on.md) | a sampler that kept rows out was replaced | fixed |
 | [WRONG 126](wrong-126-loaders-own-work-dropped.md) | a loader's own `__iter__`, and Lightning's reloading, were dropped | fixed |
 | [WRONG 127](wrong-127-second-fit-mixes-gradients.md) | a second `fit()` let DDP mix the ranks' gradients | fixed |
-| [WRONG 128](wrong-128-faulty-trainer-after-a-restart.md) | after a restart a faulty trainer counts for good | **open** |
+| [WRONG 128](wrong-128-faulty-trainer-after-a-restart.md) | after a restart a faulty trainer counts for good | fixed |
 | [WRONG 129](wrong-129-reshuffled-floats-passed.md) | reshuffled floats passed the trainers' comparison | fixed |
 | [WRONG 130](wrong-130-other-text-passed-for-a-folder.md) | other text passed for another folder | fixed |
 | [WRONG 131](wrong-131-bfloat16-scrambled-batchnorm.md) | bfloat16 scrambled BatchNorm's statistics | fixed |
@@ -125,15 +125,15 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 135](wrong-135-first-charters-clip-norm.md) | Python went by the first charter's `clip_norm` | fixed |
 | [WRONG 136](wrong-136-adapter-lost-its-frozen-half.md) | `export --adapter` left out an adapter's frozen half | fixed |
 | [WRONG 137](wrong-137-ranks-evaluate-every-row.md) | every rank evaluated every row | fixed |
-| [WRONG 138](wrong-138-muon-steps-halves-apart.md) | Muon takes a matrix that a shard's end cuts for two | **open** |
+| [WRONG 138](wrong-138-muon-steps-halves-apart.md) | Muon takes a matrix that a shard's end cuts for two | fixed |
 | [WRONG 139](wrong-139-trainers-draw-the-same-masks.md) | all `Trainer` volunteers drew the same masks | fixed |
-| [WRONG 140](wrong-140-drops-in-a-cut-are-not-counted.md) | `batches_dropped` misses what a cut costs | **open** |
+| [WRONG 140](wrong-140-drops-in-a-cut-are-not-counted.md) | `batches_dropped` misses what a cut costs | fixed |
 | [WRONG 141](wrong-141-run-trains-past-its-end.md) | a run trains through its confirmed end | fixed |
 | [WRONG 142](wrong-142-taken-back-amendment-undoes-a-later-one.md) | a change that was taken back, or a pending schedule, undoes a later one | fixed |
 | [WRONG 143](wrong-143-late-cool-down.md) | a cool-down that is signed late ends the run at once | fixed |
 | [WRONG 144](wrong-144-confirmed-rate-is-not-used.md) | `amend` confirms a rate that the steps do not use | fixed |
 | [WRONG 145](wrong-145-overruled-voters-confirm-an-amendment.md) | voters whom a rollback has overruled confirm an amendment | fixed |
-| [WRONG 146](wrong-146-resume-drops-the-amendments.md) | a resumed run steps at the unamended rate | **narrowed** |
+| [WRONG 146](wrong-146-resume-drops-the-amendments.md) | a resumed run steps at the unamended rate | fixed |
 | [WRONG 147](wrong-147-follow-says-a-resumed-run-has-ended.md) | `export --follow` says that a resumed run has ended | fixed |
 | [WRONG 148](wrong-148-credit-forgets-all-before-a-gap.md) | one absence of the first peer erases all earlier credit | fixed |
 | [WRONG 149](wrong-149-credit-goes-to-the-last-user.md) | a second invitation in a folder takes the first's credit | fixed |
@@ -150,10 +150,10 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 160](wrong-160-status-after-pause-and-amend.md) | `status` had the wrong phase, target and advice | fixed |
 | [WRONG 161](wrong-161-held-out-is-the-runs-text.md) | `--held-out` took the run's own text at another size of shard | fixed |
 | [WRONG 162](wrong-162-one-bit-lifts-the-cap.md) | one bit in `caps.json` lifted the cap | fixed |
-| [WRONG 163](wrong-163-sole-decider-errs-alike.md) | a sole decider that errs alike twice seals a wrong state | **open** |
+| [WRONG 163](wrong-163-sole-decider-errs-alike.md) | a sole decider that errs alike twice seals a wrong state | **narrowed** |
 | [WRONG 220](wrong-220-discarded-batch-counts.md) | a batch that a connector's loop threw away still counted | fixed |
 | [WRONG 222](wrong-222-races-between-streams.md) | work on a card was not ordered between threads | fixed |
-| [WRONG 231](wrong-231-order-puts-amendments-out-of-force.md) | a forced recovery puts confirmed amendments out of force | **narrowed** |
+| [WRONG 231](wrong-231-order-puts-amendments-out-of-force.md) | a forced recovery puts confirmed amendments out of force | fixed |
 | [WRONG 232](wrong-232-rollback-delivers-an-abandoned-amendment.md) | a rollback delivers an abandoned amendment unsaid | fixed |
 | [WRONG 233](wrong-233-cool-down-planned-in-a-pause.md) | a cool-down that is planned in a pause ends the run at its full rate | fixed |
 | [WRONG 235](wrong-235-status-counts-down-to-a-withdrawn-end.md) | `status` counts down to an end that was taken back | fixed |
@@ -168,16 +168,36 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 266](wrong-266-set-epoch-never-called.md) | a data set's `set_epoch` was never called | fixed |
 | [WRONG 267](wrong-267-best-model-told-as-the-state.md) | the best checkpoint was told as the swarm's state | fixed |
 | [WRONG 269](wrong-269-own-all-reduce-in-one-peer.md) | `DistributedOptimizer` did not notice a loop's own `all_reduce` | fixed |
-| [WRONG 285](wrong-285-a-count-is-misread.md) | Some ways of dividing a loss get the wrong weight | **narrowed** |
-| [WRONG 286](wrong-286-gradients-made-in-other-ways.md) | A gradient that no plain `backward()` made gets the wrong weight | **open** |
-| [WRONG 290](wrong-290-another-models-tokens.md) | `init` signs shards that another model's tokenizer made | **open** |
-| [WRONG 295](wrong-295-end-is-told-after-a-resume.md) | a trainer is told of an end that has been taken back | **open** |
-| [WRONG 300](wrong-300-faulty-majority-in-one-group.md) | faulty trainers count if they are most of one group | **open** |
-| [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | **open** |
-| [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | **open** |
-| [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | **open** |
-| [WRONG 308](wrong-308-averaging-while-samples-lack.md) | a peer says `averaging` for as long as its round lacks samples | **open** |
-| [WRONG 310](wrong-310-interrupted-amend.md) | an interrupted `amend` is called done | **open** |
+| [WRONG 285](wrong-285-a-count-is-misread.md) | Some ways of dividing a loss get the wrong weight | fixed |
+| [WRONG 286](wrong-286-gradients-made-in-other-ways.md) | A gradient that no plain `backward()` made gets the wrong weight | fixed |
+| [WRONG 290](wrong-290-another-models-tokens.md) | `init` signs shards that another model's tokenizer made | fixed |
+| [WRONG 295](wrong-295-end-is-told-after-a-resume.md) | a trainer is told of an end that has been taken back | fixed |
+| [WRONG 300](wrong-300-faulty-majority-in-one-group.md) | faulty trainers count if they are most of one group | fixed |
+| [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | fixed |
+| [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | fixed |
+| [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | **narrowed** |
+| [WRONG 308](wrong-308-averaging-while-samples-lack.md) | a peer says `averaging` for as long as its round lacks samples | fixed |
+| [WRONG 310](wrong-310-interrupted-amend.md) | an interrupted `amend` is called done | fixed |
+| [WRONG 380](wrong-380-overwritten-buffer-is-averaged.md) | a buffer that batches overwrite with samples was averaged | **narrowed** |
+| [WRONG 381](wrong-381-undeclared-unknown-token.md) | `shard` missed an unknown token that only tokenizer.json names | fixed |
+| [WRONG 382](wrong-382-utf8-read-as-utf16.md) | `shard` read UTF-8 as UTF-16 | fixed |
+| [WRONG 383](wrong-383-raw-json-is-sharded.md) | `shard` took JSON lines under another suffix for text | fixed |
+| [WRONG 384](wrong-384-failed-train-forgets-a-cap.md) | a `train` that failed early forgot a lowered cap | fixed |
+| [WRONG 386](wrong-386-optimizers-aims-are-dropped.md) | a connector dropped an optimizer's `maximize`, hooks and rates of 0 | fixed |
+| [WRONG 387](wrong-387-old-rotary-table.md) | a job computed with the rotary table of the run before | fixed |
+| [WRONG 388](wrong-388-quantized-weights.md) | a job took quantized `weights` for frozen ones | fixed |
+| [WRONG 390](wrong-390-consent-shows-the-first-traffic.md) | `train` asks for consent with the traffic of the run's first settings | **open** |
+| [WRONG 400](wrong-400-batch-with-no-pass-counts.md) | a batch with no backward pass counted under a connector | **narrowed** |
+| [WRONG 401](wrong-401-tried-wrapper-mixed-once.md) | a DDP wrapper that had been tried out still mixed one gradient | fixed |
+| [WRONG 402](wrong-402-evaluated-checkpoint-told-as-the-state.md) | a checkpoint that Lightning evaluated was told as the swarm's state | fixed |
+| [WRONG 450](wrong-450-faults-that-look-sound.md) | a faulty machine counts if it is alone, or its gradients are not far too large | **narrowed** |
+| [WRONG 451](wrong-451-own-data-looks-faulty.md) | a volunteer whose own data gives far larger gradients is left out | **open** |
+| [WRONG 480](wrong-480-amend-takes-itself-back.md) | an `amend` that is run twice takes itself back | fixed |
+| [WRONG 481](wrong-481-failed-order-is-taken-for-delivered.md) | an order that failed before its delivery is taken for delivered | fixed |
+| [WRONG 484](wrong-484-rollback-raises-a-held-rate.md) | a rollback changes the rate at which a cool-down was called off | fixed |
+| [WRONG 485](wrong-485-rollback-loses-a-final-rate.md) | a rollback into the warm-up loses a cool-down's final rate | fixed |
+| [WRONG 486](wrong-486-close-leaves-a-restarted-peer-waiting.md) | `amend --close` says that a restarted peer will leave, and it waits for ever | fixed |
+| [WRONG 487](wrong-487-follow-skips-the-optimizers-state.md) | `export --follow --optimizer` takes a file without the optimizer's state for its own | fixed |
 
 ## Security holes
 
@@ -206,7 +226,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 106](hole-106-switches-are-forgotten.md) | the service dropped `SWARMSTEP_DHT=0` and `SWARMSTEP_UPNP=0` | fixed |
 | [HOLE 230](hole-230-revoked-peer-confirms-a-revocation.md) | a revoked peer confirms the next revocation | fixed |
 | [HOLE 237](hole-237-failed-read-loses-a-revocation.md) | one failed read loses a revocation | fixed |
-| [HOLE 291](hole-291-export-forgets-the-dht-switch.md) | `export` uses the public DHT although the folder remembers that it is off | **open** |
+| [HOLE 291](hole-291-export-forgets-the-dht-switch.md) | `export` uses the public DHT although the folder remembers that it is off | fixed |
+| [HOLE 482](hole-482-pending-revocation-misses-a-later-invitation.md) | a backup's revocation that is delivered later misses the newest invitation | fixed |
 
 ## Hangs and crashes
 
@@ -241,14 +262,14 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 27](hang-27-leaving-cut-short.md) | SIGTERM to a trainer and its workers cut its leaving short | fixed |
 | [HANG 28](hang-28-sigterm-swallowed.md) | a PyTorch peer could swallow SIGTERM and train on | fixed |
 | [HANG 29](hang-29-lapsed-addresses.md) | after a blackout, waiting voters whose addresses had lapsed never made a quorum | fixed |
-| [HANG 30](hang-30-holder-fills-its-own-disk.md) | a holder whose own checkpoints had filled its disk never deleted them | **narrowed** |
+| [HANG 30](hang-30-holder-fills-its-own-disk.md) | a holder whose own checkpoints had filled its disk never deleted them | fixed |
 | [HANG 31](hang-31-slow-vote-file.md) | a voter whose disk took seconds to sync stopped all anchors | fixed |
 | [HANG 32](hang-32-revocations-end-the-saving.md) | two revocations in a row ended the saving, and `revoke` did not say so | fixed |
 | [HANG 33](hang-33-voters-drawn-to-a-branch-without-witnesses.md) | after a short cut, voters were drawn again and again to a branch whose state they refuse | fixed |
 | [HANG 35](hang-35-failed-read-ends-the-peer.md) | a failed read just before its first answer ended the peer | fixed |
 | [HANG 36](hang-36-unreadable-state-still-offered.md) | one voter's unreadable state file keeps a restarted swarm of three waiting | fixed |
 | [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md) | if all dialable peers are wiped while an update spreads, the swarm can stop for good | **narrowed** |
-| [HANG 38](hang-38-deleted-state-stays-open.md) | a restarted peer with frozen tensors keeps a deleted state file open, and can fill a small disk | **open** |
+| [HANG 38](hang-38-deleted-state-stays-open.md) | a restarted peer with frozen tensors keeps a deleted state file open, and can fill a small disk | fixed |
 | [HANG 100](hang-100-no-export-after-a-rollback.md) | one lost disk after a rollback leaves nothing to export | fixed |
 | [HANG 101](hang-101-lora-classifier-refused-everybody.md) | LoRA for classification, with `base=`, refused everybody | fixed |
 | [HANG 102](hang-102-estimated-stepping-batches.md) | reading `estimated_stepping_batches` made the first step raise | fixed |
@@ -257,7 +278,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 105](hang-105-one-ranks-interrupt-or-failure.md) | an interrupt or a failure on one rank hung the others | fixed |
 | [HANG 106](hang-106-sigterm-with-a-second-thread.md) | SIGTERM never ended a program with a second thread | fixed |
 | [HANG 107](hang-107-large-buffer-dropped-every-batch.md) | one large value in a buffer dropped every batch | fixed |
-| [HANG 108](hang-108-very-large-batches-stall.md) | legal, very large batches stall the run | **open** |
+| [HANG 108](hang-108-very-large-batches-stall.md) | legal, very large batches stall the run | fixed |
 | [HANG 109](hang-109-lightning-after-the-end.md) | Lightning raised if it started after the run's end | fixed |
 | [HANG 110](hang-110-export-loses-its-base.md) | the export of a run with a frozen base makes a run that nobody can join | fixed |
 | [HANG 111](hang-111-follow-waits-for-an-unsaved-state.md) | `export --follow` waits for ever if the last state is unsaved | fixed |
@@ -276,24 +297,30 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 124](hang-124-recover-says-that-nothing-is-needed.md) | `recover` says that a stuck swarm needs nothing | fixed |
 | [HANG 125](hang-125-no-vote-cannot-train-in-the-morning.md) | a volunteer with no vote cannot train in the morning | fixed |
 | [HANG 126](hang-126-capped-voters-hand-nothing-over.md) | voters left at their caps without handing over | fixed |
-| [HANG 127](hang-127-one-bit-in-the-handovers.md) | one bit in `handovers.log` destroys an intact vote file | **open** |
-| [HANG 128](hang-128-other-files-count-as-room.md) | other files, and those whose deletion failed, count as room | **open** |
-| [HANG 129](hang-129-rendezvous-misses-a-move.md) | the public DHT never gets a running peer's new address | **open** |
-| [HANG 130](hang-130-taken-port-is-given-up.md) | a port that is taken once is given up for good | **open** |
-| [HANG 131](hang-131-join-on-a-hung-disk.md) | `join` does not end on a hung disk | **open** |
-| [HANG 132](hang-132-hung-disk-fills-the-memory.md) | a hung disk makes a peer's memory grow | **open** |
-| [HANG 133](hang-133-handovers-log-grows.md) | with no free inode, `handovers.log` grows every second | **open** |
-| [HANG 134](hang-134-kill-taken-for-a-copy.md) | where times of birth are whole seconds, a kill can cost the vote | **open** |
+| [HANG 127](hang-127-one-bit-in-the-handovers.md) | one bit in `handovers.log` destroys an intact vote file | fixed |
+| [HANG 128](hang-128-other-files-count-as-room.md) | other files, and those whose deletion failed, count as room | fixed |
+| [HANG 129](hang-129-rendezvous-misses-a-move.md) | the public DHT never gets a running peer's new address | fixed |
+| [HANG 130](hang-130-taken-port-is-given-up.md) | a port that is taken once is given up for good | fixed |
+| [HANG 131](hang-131-join-on-a-hung-disk.md) | `join` does not end on a hung disk | fixed |
+| [HANG 132](hang-132-hung-disk-fills-the-memory.md) | a hung disk makes a peer's memory grow | fixed |
+| [HANG 133](hang-133-handovers-log-grows.md) | with no free inode, `handovers.log` grows every second | fixed |
+| [HANG 134](hang-134-kill-taken-for-a-copy.md) | where times of birth are whole seconds, a kill can cost the vote | fixed |
 | [HANG 135](hang-135-voters-leave-for-an-unwitnessed-branch.md) | the dialable voters keep leaving for a branch that has no witness in reach | **open** |
 | [HANG 200](hang-200-abandoned-order.md) | an order that was signed and never delivered stops `recover` for good | **narrowed** |
 | [HANG 210](hang-210-voters-split-by-resignations.md) | voters who differ on who has resigned follow two leaders for good | fixed |
 | [HANG 234](hang-234-follow-from-a-stopped-folder.md) | `export --follow` from a stopped peer's folder copies nothing | fixed |
 | [HANG 236](hang-236-follow-loses-the-swarm.md) | `export --follow` loses the swarm when the first peer leaves | fixed |
-| [HANG 257](hang-257-published-file-refused-its-model.md) | a run from a published file refused the file's own model | **narrowed** |
+| [HANG 257](hang-257-published-file-refused-its-model.md) | a run from a published file refused the file's own model | fixed |
 | [HANG 268](hang-268-sigterm-under-lightning.md) | SIGTERM hung a Lightning job of two ranks | fixed |
-| [HANG 281](hang-281-reserved-states-fill-disks.md) | a rollback that is interrupted can fill the holders' disks | **open** |
-| [HANG 303](hang-303-trainer-idles-after-a-cut.md) | with no quorum online, a short cut leaves a trainer idle for the rest of the epoch | **open** |
-| [HANG 309](hang-309-votes-go-to-a-voter-that-falls-behind.md) | the votes go to four of whom one is about to fall behind | **open** |
+| [HANG 281](hang-281-reserved-states-fill-disks.md) | a rollback that is interrupted can fill the holders' disks | **narrowed** |
+| [HANG 303](hang-303-trainer-idles-after-a-cut.md) | with no quorum online, a short cut leaves a trainer idle for the rest of the epoch | fixed |
+| [HANG 309](hang-309-votes-go-to-a-voter-that-falls-behind.md) | the votes go to four of whom one is about to fall behind | fixed |
+| [HANG 385](hang-385-job-with-a-frozen-parameter.md) | `init` refused a model whose code freezes a parameter | fixed |
+| [HANG 389](hang-389-paused-past-its-last-epoch.md) | a paused trainer stayed past `--until-epoch` | fixed |
+| [HANG 391](hang-391-lan-undialable-after-a-visitor.md) | one visitor with a public address left a whole LAN undialable | fixed |
+| [HANG 392](hang-392-given-address-is-anothers.md) | a peer that was given the first peer's public address dialled nobody | fixed |
+| [HANG 420](hang-420-restart-awaits-a-claim.md) | a first peer that restarts among fewer than three voters waits for a person | **open** |
+| [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |
 
 ## Other broken promises
 
@@ -338,9 +365,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 55](late-55-second-confirmation-waits.md) | without a quorum, the first answer after a skip came three seconds late | fixed |
 | [LATE 56](late-56-a-crowd-is-late.md) | a crowd of newcomers takes longer than a minute | **open** |
 | [LATE 57](late-57-frozen-receivers.md) | frozen receivers make a sound uplink seem choked | **open** |
-| [LATE 100](late-100-rows-miss-their-pass.md) | rows that were drawn or undone never come back in their pass | **open** |
-| [LATE 101](late-101-averaged-weights-drop-batches.md) | a swap of weights that is undone exactly drops sound batches | **open** |
-| [LATE 102](late-102-first-epochs-over-the-target.md) | the first epochs can be half over the target | **open** |
+| [LATE 100](late-100-rows-miss-their-pass.md) | rows that were drawn or undone never come back in their pass | fixed |
+| [LATE 101](late-101-averaged-weights-drop-batches.md) | a swap of weights that is undone exactly drops sound batches | fixed |
+| [LATE 102](late-102-first-epochs-over-the-target.md) | the first epochs can be half over the target | fixed |
 | [LATE 103](late-103-upgrade-step-for-buffers.md) | the changelog's step averages only buffers with BatchNorm's names | **narrowed** |
 | [LATE 104](late-104-byte-order-mark-in-peers.md) | a byte order mark in `peers` stops the commands | fixed |
 | [LATE 105](late-105-ended-run-cannot-be-closed.md) | after a plain end, `amend --close` is refused | fixed |
@@ -348,13 +375,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 107](late-107-more-memory-than-is-free.md) | `train` took up to 5% more memory than was free | fixed |
 | [LATE 108](late-108-lowered-cache.md) | a lowered `--cache` was not kept to | fixed |
 | [LATE 109](late-109-service-with-a-relative-path.md) | a relative path gave a service that could not start | fixed |
-| [LATE 110](late-110-router-not-asked-again.md) | a router or a forward that is back goes unnoticed for minutes | **open** |
-| [LATE 111](late-111-pcp-nonce-is-lost.md) | one missed PCP renewal loses the mapping | **open** |
-| [LATE 112](late-112-restart-costs-a-download.md) | with AdamW, a short restart can cost a download | **open** |
+| [LATE 110](late-110-router-not-asked-again.md) | a router or a forward that is back goes unnoticed for minutes | fixed |
+| [LATE 111](late-111-pcp-nonce-is-lost.md) | one missed PCP renewal loses the mapping | fixed |
+| [LATE 112](late-112-restart-costs-a-download.md) | with AdamW, a short restart can cost a download | fixed |
 | [LATE 113](late-113-old-updates-priced-by-the-new-codec.md) | after the codec is amended, a peer fetches large updates in place of one state | **open** |
 | [LATE 221](late-221-second-sigterm-kills-the-peer.md) | a forwarded SIGTERM killed the peer as it left | fixed |
-| [LATE 304](late-304-abort-drops-work-ahead.md) | beside a large state, an aborted round drops the gradients for the next epoch | **open** |
-| [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | **open** |
+| [LATE 304](late-304-abort-drops-work-ahead.md) | beside a large state, an aborted round drops the gradients for the next epoch | fixed |
+| [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | fixed |
 | [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | **open** |
 
 ## The checks themselves
