@@ -17,6 +17,8 @@ FACTOR = 2.0**-40
 """Multiplies what is handed in, and cancels in the step. So a variance of 1e15 is still within `gradient_limit`."""
 MOST_STATES_WAITED = 20
 """A change that so many new states have not taken up is given up."""
+MOST_REPEATED_GROWTH = 100
+"""A larger change may be one batch's garbage, for which every batch that handed it in again would be left out."""
 
 
 class Changes(NamedTuple):
@@ -93,6 +95,12 @@ class AveragedBuffers:
                 is_sound = np.abs(values).max() <= self._largest
                 buffer.pending, buffer.states_waited = values if is_sound else None, 0
 
+    def forget_batch(self) -> None:
+        """The batch was unsound, so no later one hands in what it has changed."""
+        for buffer in self._buffers:
+            if buffer.place.offset in self._changed:
+                buffer.pending = None
+
     def give_up_changes(self) -> list[str]:
         """Stops handing in the changes that have waited too long. Gives their buffers' names."""
         lost = [it for it in self._buffers if it.pending is not None and it.states_waited >= MOST_STATES_WAITED]
@@ -151,7 +159,11 @@ class AveragedBuffers:
         """
         repeats = max(epochs * target / samples, 1.0)
         buffers = {it.place.offset: it for it in self._buffers}
-        changed = {it.place.offset: it.pending for it in self._buffers if it.pending is not None}
+        changed = {
+            it.place.offset: it.pending
+            for it in self._buffers
+            if it.pending is not None and it.is_plausible(it.pending)
+        }
         changed |= {offset: values for offset, values in self._changed.items() if offset in buffers}
         statistics: dict[int, NDArray[np.float64]] = {}
         for norm in self._norms:
@@ -245,6 +257,9 @@ class _Buffer:
     def loaded(self) -> NDArray[np.float64]:
         """The state's values, rounded as the module has them."""
         return self._state_as(self.values().dtype).double().view(-1).numpy()
+
+    def is_plausible(self, values: NDArray[np.float64]) -> bool:
+        return not self.values().is_floating_point() or _ratio(values, self.state()) <= MOST_REPEATED_GROWTH
 
     def encode(self) -> torch.Tensor:
         """Its values, but for integers their change, which `float32` holds exactly however far they have counted."""

@@ -111,6 +111,10 @@ class LocalModel:
         """Takes back what a batch has made of the averaged buffers, so that the module is the state's again."""
         self._averaged.restore()
 
+    def forget_buffers(self) -> None:
+        """What an unsound batch has made of the averaged buffers never reaches the run."""
+        self._averaged.forget_batch()
+
     def check(self) -> None:
         """Raises if a parameter has been replaced or resized. It would never be loaded, nor its gradient be read."""
         # A walk through the modules takes milliseconds, so it is made only if one of them has other members.

@@ -214,8 +214,12 @@ class Member:
                 f"the number of its rows, which may be at most {most}"
             )
 
+    def _forget_unsound_batch(self) -> None:
+        pass
+
     def _tell_of_drop(self, reason: str) -> None:
         """Warns of the first unsound batch, and then of the 10th, the 100th and so on."""
+        self._forget_unsound_batch()
         self._unsound_batches += 1
         if str(self._unsound_batches).rstrip("0") == "1":
             message = f"a batch was dropped, as {_UNSOUND[reason]} ({self._unsound_batches} so far)"

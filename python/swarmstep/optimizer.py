@@ -393,6 +393,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._hand_in([], 1.0, [])
         self._node.count_dropped(reason)
 
+    def _forget_unsound_batch(self) -> None:
+        self._local.forget_buffers()
+
     def _drop_not_finite(self) -> None:
         """Ends the turn with a batch whose loss is not finite."""
         turn, self._turn = self._turn, None

@@ -638,3 +638,15 @@ def test_a_pool_that_begins_as_zeros_is_refused_before_an_epoch_has_averaged_it(
     with suppress(swarmstep.ModelMismatchError):
         assert write_and_step(office, torch.zeros(32, 9), replace_four_rows, batches=5).kept.any()
         raise KnownIssue
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize(("garbage", "is_skipped"), [(20.0, False), (1e9, True)])
+def test_garbage_that_a_dropped_batch_leaves_in_a_buffer_goes_with_no_later_one(office, garbage, is_skipped):
+    model, optimizer = with_buffer(office, torch.ones(()))
+    model.kept.fill_(garbage)
+    model(torch.full((2,), 1e30)).sum().backward()
+    optimizer.skip() if is_skipped else optimizer.step(samples=8)
+    while optimizer.epoch < 3:
+        any_step(model, optimizer, 8)
+    assert model.kept.item() == 1

@@ -75,6 +75,8 @@ def test_the_status_counts_down_to_the_end_of_the_schedule(office):
 def test_a_held_out_loss_that_is_reported_just_before_leaving_reaches_the_others(office):
     office.init(4)
     first = office.first()
+    while first.epoch < 1:
+        first.step([1, 2, 3, 4], 16)
     for name in ("ada", "ben", "cleo"):
         with office.join(name, first.address, vote=False) as peer:
             peer.report_held_out_loss(1.5)
