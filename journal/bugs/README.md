@@ -187,6 +187,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 387](wrong-387-old-rotary-table.md) | a job computed with the rotary table of the run before | fixed |
 | [WRONG 388](wrong-388-quantized-weights.md) | a job took quantized `weights` for frozen ones | fixed |
 | [WRONG 390](wrong-390-consent-shows-the-first-traffic.md) | `train` asks for consent with the traffic of the run's first settings | **open** |
+| [WRONG 393](wrong-393-dropped-batch-lives-in-a-buffer.md) | a dropped batch's garbage lived on in a buffer | fixed |
 | [WRONG 400](wrong-400-batch-with-no-pass-counts.md) | a batch with no backward pass counted under a connector | **narrowed** |
 | [WRONG 401](wrong-401-tried-wrapper-mixed-once.md) | a DDP wrapper that had been tried out still mixed one gradient | fixed |
 | [WRONG 402](wrong-402-evaluated-checkpoint-told-as-the-state.md) | a checkpoint that Lightning evaluated was told as the swarm's state | fixed |
