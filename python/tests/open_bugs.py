@@ -18,8 +18,7 @@ EVIDENCE = {
     "late-306": "MB",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
-ALWAYS_SHOWN = {"late-100"}
-ALWAYS_SHOWN = {"wrong-138", "late-100"}
+ALWAYS_SHOWN = {"wrong-390", "hang-200"}
 # These are fixed, and no quicker test shows them. Their scripts must pass.
 FIXED = {"hang-130", "late-111"}
 MOST_SET_UPS = 3
