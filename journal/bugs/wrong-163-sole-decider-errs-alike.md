@@ -28,4 +28,4 @@ Of only two peers, neither can tell which is wrong. So no epoch closes while eit
 ## What is left
 
 A decider that is alone, or whose checkers are over a second behind it, still has only its own two results. To wait for them in full would put the slowest links' downloads into every epoch.
-`nor_does_it_if_its_checker_is_far_away` is expected to fail.
+`a_lone_peer_seals_no_state_that_it_has_miscalculated_alike_twice` is expected to fail.

@@ -55,31 +55,21 @@ fn a_sole_decider_seals_no_state_that_it_has_miscalculated() {
     }
 }
 
+/// With a state of one chunk, a faulty machine in the simulator errs alike each time.
 #[test]
 fn a_sole_decider_seals_no_state_that_it_has_miscalculated_alike_twice() {
-    assert_two_peers_seal_no_wrong_state(10, "a near checker");
-}
-
-#[test]
-#[should_panic(expected = "known issue WRONG 163")]
-fn nor_does_it_if_its_checker_is_far_away() {
-    assert_two_peers_seal_no_wrong_state(700, "known issue WRONG 163");
-}
-
-/// With a state of one chunk, a faulty machine in the simulator errs alike each time.
-fn assert_two_peers_seal_no_wrong_state(latency_ms: u32, case: &str) {
     // Of two peers one decides. The other must be the keeper, or no step is made at all.
     for (seed, faulty) in (1..=20).flat_map(|seed| [(seed, 0), (seed, 1)]) {
         let text = format!(
             "seed = {seed}
             duration_s = 60
             run = {{ target_samples = 30, padding_mb = 0, padding_optimizer = 'muon', codec = 'f32', checkpoint_every = 10 }}
-            class = [{{ name = 'open', count = 2, samples_per_s = 3.0, latency_ms = {latency_ms} }}]"
+            class = [{{ name = 'open', count = 2, samples_per_s = 3.0, latency_ms = 10 }}]"
         );
         let mischief = vec![Mischief { trick: Trick::WrongStep, machines: vec![faulty], during_s: 20.0..50.0 }];
         let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { mischief, ..Options::default() });
         let halt = format!("{:?}", played.halt);
-        assert!(!halt.to_lowercase().contains("damaged"), "{case}: seed {seed}: {halt}");
+        assert!(!halt.to_lowercase().contains("damaged"), "seed {seed}: {halt}");
     }
 }
 

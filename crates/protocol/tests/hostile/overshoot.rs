@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Computed, Epoch, Peer, Samples, Seal, Staleness};
 
+use crate::edited;
 use crate::swarm::{Swarm, Trainer, charter, id};
 
 const BATCH: u32 = 2;
@@ -69,11 +71,17 @@ fn trainers_share_the_epochs_by_their_speeds() {
 
 #[test]
 fn a_third_contribution_that_is_not_needed_is_left_out_in_a_run_with_rows() {
-    for seed in 0..8 {
+    for (trainer, period_ms) in [0, 1].into_iter().flat_map(|trainer| [0, 1, 2].map(|period| (trainer, period))) {
         let charter = Charter { target: Samples(24), rows: Some(10_000), ..charter() };
-        let mut swarm = Swarm::of(seed, charter, 2, |index| Box::new(Quick([36_000_000, 0][index])));
-        assert!(swarm.closes(3, PATIENCE));
+        let period = |index| if index == trainer { period_ms } else { 36_000_000 };
+        let mut swarm = Swarm::of(1, charter, 2, |index| Box::new(Quick(period(index))));
+        // A quick trainer can answer one request for a top-up twice. Here the request is never taken back.
+        swarm.tamper = Box::new(|letter| {
+            let ask = |outlook: &mut Value| *outlook = json!({ "Due": { "within": 0, "top_up": 12 } });
+            edited(&letter, "/Round/1/Notice/outlook", ask).or(Some(letter))
+        });
+        assert!(swarm.closes(6, PATIENCE));
         let sizes: Vec<u64> = swarm.seals.values().map(|seal| samples(seal, None)).collect();
-        assert!(sizes.iter().all(|&size| size <= 30), "seed {seed}: {sizes:?}");
+        assert!(sizes.iter().all(|&size| size <= 30), "trainer {trainer}, {period_ms} ms: {sizes:?}");
     }
 }
