@@ -86,6 +86,7 @@ impl Command {
             Quorum::Lacking => None,
         };
         let signed = options.office()?.map(|office| office.amendments()).transpose()?.unwrap_or_default();
+        let is_undelivered = footing.as_ref().is_some_and(|it| !it.amendments.includes(&signed));
         let footing = with_signed(footing, &signed)?;
         options.refuse_overruled_peers(&visit)?;
         let run = Forecast::new(&charter, &footing);
@@ -107,7 +108,7 @@ impl Command {
             .for_each(|(line, _)| println!("  {line}"));
         let unsealed = run.unsealed();
         for &amendment in unsealed {
-            println!("  signed earlier, and delivered now: {}", words::pending(earlier.list(), amendment));
+            println!("  signed earlier, and to be delivered now: {}", words::pending(earlier.list(), amendment));
         }
         if !earlier.includes(&signed) {
             println!("{LEAVES_OUT}");
@@ -118,6 +119,10 @@ impl Command {
         let first_own = if added.is_empty() { head.course().amendments() } else { earlier }.list().len();
         let amendments = match added.is_empty() {
             true if unsealed.is_empty() => return Ok(ExitCode::SUCCESS),
+            true if is_undelivered && !self.may_deliver(&mut visit)? => {
+                println!("Nothing was delivered.");
+                return Ok(ExitCode::SUCCESS);
+            }
             true => earlier.clone(),
             false => self.sign(&mut visit, &footing, added)?,
         };
@@ -130,6 +135,13 @@ impl Command {
         println!("Confirmed by a quorum. The run is at epoch {}{}.", head.epoch, words::halt(head.halt()));
         words::entries(&charter, head.course())[new].iter().for_each(|line| println!("  {line}"));
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// One who only wants a listing may have thought better of an answer from `sign`, and never pasted it.
+    fn may_deliver(&self, visit: &mut Visit) -> Result<bool, Failure> {
+        let was_carried = self.options.office()?.map(|office| office.was_carried()).transpose()? == Some(true);
+        let is_meant = !was_carried || self.options.yes || !self.changes.is_empty();
+        Ok(is_meant || visit.meanwhile(|| orders::agrees("That was never pasted. Deliver it?"))?)
     }
 
     fn note_confirmed(&self, head: &Seal) -> Result<(), Failure> {

@@ -332,7 +332,11 @@ impl Sign {
         if !self.yes {
             confirm()?;
         }
-        let mut approval = Office::open(&self.dir)?.approve(&request, risk)?;
+        let office = Office::open(&self.dir)?;
+        let mut approval = office.approve(&request, risk)?;
+        if matches!(request.subject, Subject::Amendments { .. }) {
+            office.note_carried()?;
+        }
         approval.amendments = amendments;
         writeln!(io::stdout(), "{approval}")?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
@@ -677,8 +681,12 @@ pub fn names(visit: &Visit, invited: &Invited, voters: &[Voter]) -> String {
 }
 
 fn confirm() -> Result<(), Problem> {
-    eprint!("Sign this? Type yes: ");
-    read_line().is_ok_and(|line| line.trim() == "yes").then_some(()).ok_or(Problem::Declined)
+    agrees("Sign this?").then_some(()).ok_or(Problem::Declined)
+}
+
+pub fn agrees(question: &str) -> bool {
+    eprint!("{question} Type yes: ");
+    read_line().is_ok_and(|line| line.trim() == "yes")
 }
 
 fn read_line() -> io::Result<String> {

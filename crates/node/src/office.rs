@@ -16,6 +16,7 @@
 //! | `warrants` | the id, the handover and the signers of each warrant that has been signed, one to a line |
 //! | `amendments` | the last list of amendments that has been signed |
 //! | `amendments-confirmed` | the last that was seen in an anchored seal, and the epoch of that |
+//! | `amendments-carried` | the last that `swarmstep sign` has left to the organiser to deliver |
 //! | `original` | where it was written, by which a copy of the folder knows that its lists may be out of date |
 //! | `office.lock` | nothing; locked while a command works here |
 

@@ -142,7 +142,7 @@ impl Changes {
             Some(from) if from < next => return Err(Mistake::Past(run.run_epoch)),
             Some(_) if named.is_empty() => return Err(Mistake::OnlyFrom),
             Some(from) => from,
-            None if named.is_empty() && self.withdraw.is_none() => return Ok(Vec::new()),
+            None if self.is_empty() => return Ok(Vec::new()),
             None if self.halt().is_some() => next,
             None => soon,
         };
@@ -193,6 +193,10 @@ impl Changes {
         }
         run.charter.admits(&run.with(&added).list)?;
         if added.is_empty() { Err(Mistake::NoChange) } else { Ok(added) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.named().is_empty() && self.withdraw.is_none()
     }
 
     pub fn cools_down(&self) -> bool {

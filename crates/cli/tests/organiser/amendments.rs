@@ -343,3 +343,15 @@ fn a_holder_that_has_restarted_since_the_end_leaves_when_the_run_is_closed_witho
     run.succeed("amend --dir office --close --yes");
     assert!(first.program.ends().success());
 }
+
+#[test]
+fn a_listing_delivers_what_an_offline_key_has_signed_only_if_it_is_told_to() {
+    let (run, first) = Run::begin("");
+    name_in_office(&run, &first);
+    answering(&run, "amend --dir first --offline --end", "swarmstep_request_", |request| {
+        run.succeed(&format!("sign {request} --dir office --yes"));
+        String::new()
+    });
+    (0..2).for_each(|_| assert!(!run.succeed("amend --dir office").contains("and is ended")));
+    assert!(run.succeed("amend --dir office --yes").contains("and is ended"));
+}

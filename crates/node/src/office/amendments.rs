@@ -10,6 +10,7 @@ use crate::disk::{FolderError, file, format};
 
 const AMENDMENTS_FILE: &str = "amendments";
 const CONFIRMED_FILE: &str = "amendments-confirmed";
+const CARRIED_FILE: &str = "amendments-carried";
 
 impl Office {
     /// The last that were signed here, whether or not they were ever delivered.
@@ -25,6 +26,16 @@ impl Office {
     /// Takes note of such a seal.
     pub fn note_confirmed(&self, amendments: &Amendments, epoch: Epoch) -> Result<(), OfficeError> {
         Ok(file::write(&self.folder.join(CONFIRMED_FILE), &file::checksummed(&(amendments, epoch)))?)
+    }
+
+    /// Takes note that the signature of the last list has been printed, so that the organiser may choose not to deliver it.
+    pub fn note_carried(&self) -> Result<(), OfficeError> {
+        Ok(file::write(&self.folder.join(CARRIED_FILE), &file::checksummed(&self.amendments()?))?)
+    }
+
+    /// Whether that is so of the last list.
+    pub fn was_carried(&self) -> Result<bool, OfficeError> {
+        Ok(self.read_or_default::<Amendments>(CARRIED_FILE)? == self.amendments()?)
     }
 
     fn read_or_default<T: Default + DeserializeOwned>(&self, name: &str) -> Result<T, OfficeError> {
