@@ -608,7 +608,7 @@ tightened none. Its two refusals have since been met, as the last table says. "T
 Tests that were both added and changed after 31daad28 were not reviewed in full. Among them are the export of a frozen base in
 `recipe.rs`, the refusal of float labels, and WRONG 163's expected failure, whose workload was replaced.
 
-These came after the review, and **nobody else has read them.**
+These came after the review. [The next one](#since-07173f4d) gives their verdicts.
 
 | change | why was the old test wrong? | is the new one as strict? |
 |---|---|---|
@@ -616,3 +616,48 @@ These came after the review, and **nobody else has read them.**
 | `fourth_invitation.rs` plays the old arrival too, and demands that saving goes on | The review refused it | Stricter. It fails, so the changed timing had hidden [HANG 309](bugs/hang-309-votes-go-to-a-voter-that-falls-behind.md) |
 | `test_volunteers_limits.py`: a paused trainer may be shown as `averaging` too, and is looked at twice | It failed in CI, for [WRONG 308](bugs/wrong-308-averaging-while-samples-lack.md), which is open | Looser. A trainer that is shown as `training` is still refused |
 | `test_updates.py`: the positions that must move are those that the counted texts reach | It failed once in CI, where the last position had not moved. It assumed that a text of the full length is drawn | It is still exact, but would not see long texts being left out |
+
+## Since 07173f4d
+
+A model that wrote none of these changes read them, up to 56ca55be, and gave the verdicts. The review ran no test and
+tightened none. It refused four changes. The first table has those from just before 07173f4d.
+
+| change | why was the old test wrong? | is the new one as strict? | verdict |
+| --- | --- | --- | --- |
+| `training.rs`: two tests give the folder's own invitation, with no address | The last review refused it | Yes: the peer must again remember where the swarm was | Accepted |
+| `fourth_invitation.rs` plays the old arrival too | The same | Yes. It demands saving, and has since passed | Accepted |
+| A paused trainer may be shown as `averaging` | It was not: it had found WRONG 308 | No | **Looser. Since undone,** with that bug's fix |
+| `test_updates.py`: the positions that must move are those that the counted texts reach. Changed after it failed | It could fail by chance, but this failure was not shown to be that. One text in 12 has the full length and at least 72 count, so chance gives it under once in 500 plays | No. It passes if long texts are left out, which would also explain the failure | **Looser, and refused.** Train until such a text has counted, and demand all 12 positions |
+| `outside/reproduce.py` also plays `bugs/open`, shares `play` with `open_bugs.py`, and gives each script its own `XDG_STATE_HOME` and `SWARMSTEP_HOME` | It was not | The same time limit and verdicts, for more scripts | Accepted |
+
+| change | why was the old test wrong? | is the new one as strict? | verdict |
+| --- | --- | --- | --- |
+| 32 scripts and two rigs are deleted from `outside/bugs/open` | They were not, but for WRONG 231's, which now needs `--reached`. Their cases are fixed | No. Each has a quicker test, but most of those have no real process. HOLE 291's passes if `export` never asks for the folder's switch. Nothing demands the 60 s of HANG 129 and LATE 110, or LATE 100's 96% of the rows | **Looser, and refused.** Keep them for `make bugs`, like older bugs' scripts |
+| `open_bugs.py` tries a script up to three times if it was not set up, and then fails. It used to skip it. Two fixed bugs' scripts must pass | A script could be skipped for ever | Stricter for open bugs. But both fixed scripts also say "not set up" after their faults, one of them if the swarm does not recover | **Refused for those two:** a failure is rerun. Play them once, or make those waits failures |
+| `test_spellings.py`: three expected failures of WRONG 285 and 286 are deleted | They demanded the right weight of losses that are now refused | No. `test_hidden_counts.py` demands the refusal of similar losses, on a model with no `Embedding`, and two of them have no cross-entropy | **Looser, and refused.** Demand the refusal of the same three |
+| The fixtures', the hostile swarm's and the lab's charters name version 3002 | New runs do | No assertion changed, but roles follow from the charter's hash, so every seeded play did. A chosen seed may no longer meet its fault | **Looser** in what is covered, as at 3001 |
+| `nights.rs`: 20 of 32 restarted voters let everybody train, not 14, and `mornings` no longer demands training without a quorum. In `one_history.rs` five of ten wait for a quorum | They demanded answers that could be stale ([WRONG 307](bugs/wrong-307-missed-forced-warrant.md)) | Both sides of the new threshold are pinned. `mornings` could have kept its demand for at most seven voters with the steward | **Looser,** by that fix's cost. Accepted |
+| `a_first_answer_has_what_was_saved_under_a_warrant…` and `models/reading.rs` have forced warrants too. The model no longer asks three voters to confirm beside a lock | They left WRONG 307 out | Stricter on answers, and the planted fault is now the old rule. The model lacks the exception for lost vote files among few, and no longer checks the rule that protects older releases | Accepted, with those gaps |
+| `warrants::storm` claims only peers that are in doubt after the storm, and asserts that they have too few voters to save | It claimed every reboot | Stricter | Accepted |
+| The checker's `AwaitsClaim` needs the doubting voter to be among the peers that it judges, with no order since | It excused too much | Stricter. It still has no time limit | Accepted |
+| `five_friends_lose…` and `a_head_that_a_branch_has_not_heard_of…` no longer demand the bug. Those parts are expected failures of HANG 420 and LOST 9 | They passed because of a bug | Yes, on the same plays | Accepted |
+| `test_discarded_epochs…` and `test_lightning_stops_at_the_runs_end…` claim the only voter before it restarts | They demanded `backed` and `ended` of a voter that may be on a snapshot | The same assertions, after one more command. A new test demands the wait | **Looser,** by [HANG 420](bugs/hang-420-restart-awaits-a-claim.md). Accepted |
+| HANG 309's test plays versions 3000 to 3002, and demands over four voters | It was an expected failure | Stricter, with the same timing | Accepted |
+| `room.rs`: three tests wait ten more minutes before they demand deletions | They demanded that a short shortage costs saved checkpoints | No. A new test demands that it costs none | **Looser,** by [that fix's cost](bugs/hang-30-holder-fills-its-own-disk.md#cost). Accepted |
+| `volunteer/disks.rs` demands that a holder keeps its checkpoints through 10 s of a full disk, and saves more than the disk holds | The same | No. A lasting shortage is now played only in virtual time, and the short one may cost some states | **Looser.** Accepted, with that gap |
+| `a_swarm_whose_disks_have_all_filled_up…` allows room for one state among five disks | The last seated peer no longer stores what cannot be saved | The same fault and final assertion | Accepted |
+| `a_reserved_checkpoint_outlasts…` begins a delivery whose answers are lost | A state is now reserved only then | The same assertions and one more. A new test demands that an order has no effect once its copies have lapsed | Accepted |
+| The hostile swarm gathers a sum whose epoch has passed | A peer now does that for the sum's norm | Nearly. A sum from before the adopted epoch used to overflow a subtraction. The weights are checked as before | Accepted |
+| The hostile swarm sends `Event::Space`, keeps `norms`, and may keep history after a restart. The test of quotas reads free bytes | The interfaces changed | Yes | Accepted |
+| The lab's `recompute` takes the codec's noise out of the keepers' norm | The step does | Still bit for bit. It now shares `shard_length` with the keepers, so it cannot see a mistake there. `tests/clipping.rs` checks that norm | Accepted, with that gap |
+| `owners.rs`: a shard of odd widths may be a layer, not under two matrices. The test of cut rows uses older runs' shards | The bound was met only by cutting matrices (WRONG 138) | The bound, which is on speed, is twice as large. The other test keeps its model and limits | **Looser,** by that fix's cost. Accepted |
+| LOST 105's and LATE 10's expected failures pass, and harder cases take their places | The bugs are narrowed | Stricter: the old cases must pass | Accepted |
+| The expected failures of HANG 6, 30, 38 and 281, LATE 1, and WRONG 103, 107, 108, 122, 163, 290 and 295 must pass | Those cases are fixed | Stricter, with the same faults. Three assert more. WRONG 163's does not demand that the run goes on | Accepted |
+| WRONG 60's expected failure clips in a hook | Clipping before `step()` is refused now, and a new test demands that | The same comparison | Accepted |
+| `test_buffers.py`: two tests give `weight=2` | A loss with a random factor is refused without it | The same weight and assertions | Accepted |
+| `test_loops.py` starts the plain volunteer from `register_hook` | A new case accumulates no gradient | The same moment for the older cases | Accepted |
+| `preshuffled_rows_are_read_in_order…` seats the peer with its charter's target | It gave another, which now begins a pass | The same assertions, on lanes as before | Accepted |
+| `models/keeping.rs` has a holder with room. `amend_late` repeats each command. The lab's summary names a known issue that excused a run | They were not | Yes: the old properties, planted faults and verdicts stay | Accepted |
+| `versions.rs` and `recipe.rs` expect format 7. `test_documents.py` leaves the two fixed scripts out. Planted fault 5 follows its code. More cases, arguments and moved tests elsewhere | The code changed | Yes | Accepted |
+
+Tests that were both added and changed after 07173f4d were not reviewed in full.
