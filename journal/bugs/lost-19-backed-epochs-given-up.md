@@ -57,10 +57,10 @@ At 69f08a4 a tester ran six storms of slow syncs, full disks, failed reads, cuts
 In a trial, every peer kept its own journal of a state of up to 64 MB, within the limits on wear and room that large states have. That takes one condition in place of `reach(cx) > 0`, in `storage/wear.rs`, `journal.rs`, `scrub.rs` and `mod.rs`.
 The script then lost no epoch, in one run on real processes.
 
-It was not kept, because it changes the timing of every swarm of over five peers, and two tests then failed, with most of the simulator's still to run:
+It was not kept, because it changes the timing of every swarm of over five peers, and four tests then failed, with over half of the simulator's still to run:
 
 - In `a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchors`, one epoch took 170 s, while three members that got no updates kept their seats. Anchors went on. That may be a stall of its own, which the test's seed otherwise misses.
-- `a_quorum_that_has_stayed_together_does_not_wait_for_a_branch_that_it_would_refuse` was not traced.
+- `a_quorum_that_has_stayed_together_does_not_wait_for_a_branch_that_it_would_refuse`, `once_every_copy_is_destroyed…` and `a_sleeper_that_alone_has_the_backed_epochs…` were not traced. They may assume that only holders have states on their disks.
 
 ## What is left
 
