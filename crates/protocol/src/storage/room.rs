@@ -138,6 +138,9 @@ impl Checkpoints {
             // A checkpoint is not replaced, so no state will fit either, and the journal pauses until the next.
             0
         };
-        self.takes_last_room(cx, margin_bytes + update_bytes)
+        // An update is written beside a state and sooner, so it would take that one's room.
+        let is_in_the_way =
+            self.is_writing() && self.free_bytes(cx).is_some_and(|free| free < update_bytes + state_bytes / 8);
+        is_in_the_way || self.takes_last_room(cx, margin_bytes + update_bytes)
     }
 }
