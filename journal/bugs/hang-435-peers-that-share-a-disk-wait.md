@@ -1,6 +1,6 @@
 # HANG 435: peers that have filled one disk wait for each other
 
-**Open.** It came with the fix of [HANG 30](hang-30-holder-fills-its-own-disk.md#a-short-shortage-deleted-saved-checkpoints)'s cost, which deleted saved checkpoints and so was worse.
+**Fixed.** It came with the fix of [HANG 30](hang-30-holder-fills-its-own-disk.md#a-short-shortage-deleted-saved-checkpoints)'s cost.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ An independent test of that fix put three peers' folders on one disk, which thei
 
 ## Cause
 
-Each takes the others' checkpoints for another program's, and waits ten minutes for the room to come back.
+Each took the others' checkpoints for another program's, and waited ten minutes for the room to come back.
 
-## Tests
+## Fix
 
-`holders_that_share_a_disk_do_not_wait_for_each_other_to_free_it`, in `crates/protocol/tests/hostile/room.rs`, is expected to fail.
+If fewer than six states were free before a shortage, a holder waits only for the room of its next two, and not for room to grow into (`storage/room.rs`). So each gives up one older checkpoint for each new one.
 
-## What is left
+## Test
 
-On a disk that is nearly full, a holder could wait only for the room of its next two states. That was built, but not yet tried with three peers. Until then, set `--history` so that all fit.
+`holders_that_share_a_disk_do_not_wait_for_each_other_to_free_it`, in `crates/protocol/tests/hostile/room.rs`.
+
+## Cost
+
+On such a disk, a short shortage costs an older checkpoint for each new one that the holder stores meanwhile.

@@ -61,14 +61,17 @@ impl Checkpoints {
             // The last life had room for these and the floor, and a shortage may have begun only just now.
             totals.push_back((older + 1 + spare_states(cx)) * state_bytes + space.log_bytes);
         }
-        let for_states = space.free_bytes.saturating_add(states * state_bytes);
-        totals.push_back(for_states.saturating_add(space.log_bytes));
+        // On a disk that is nearly full it does not wait for room to grow into. Another peer may be waiting for the same.
+        let spare_bytes = spare_states(cx) * state_bytes;
+        let is_nearly_full = space.free_bytes < 3 * spare_bytes;
+        let awaited_bytes = if is_nearly_full { space.free_bytes.min(spare_bytes) } else { space.free_bytes };
+        totals.push_back(awaited_bytes.saturating_add(states * state_bytes + space.log_bytes));
         if totals.len() > LISTINGS_KEPT {
             totals.pop_front();
         }
-        self.room.present_bytes = Some(for_states.saturating_add(journal_bytes));
-        self.room.lasting_bytes =
-            totals.iter().max().map(|total| (total - space.log_bytes).saturating_add(journal_bytes));
+        let highest = totals.iter().max().map(|total| (total - space.log_bytes).saturating_add(journal_bytes));
+        self.room.present_bytes = Some(space.free_bytes.saturating_add(states * state_bytes + journal_bytes));
+        self.room.lasting_bytes = highest.max(self.room.present_bytes);
     }
 
     /// How much a state takes on the disk.

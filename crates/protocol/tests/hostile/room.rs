@@ -126,7 +126,6 @@ fn a_shortage_of_minutes_costs_no_checkpoint_even_if_the_holder_restarts_meanwhi
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 435")]
 fn holders_that_share_a_disk_do_not_wait_for_each_other_to_free_it() {
     for room in 20..24_usize {
         let charter = Charter { checkpoint_every: 4, ..charter() };
@@ -136,7 +135,7 @@ fn holders_that_share_a_disk_do_not_wait_for_each_other_to_free_it() {
             (0..3).for_each(|index| swarm.disk(index).room = Some(swarm.disk(index).states.len() + free));
         };
         let goes_on = swarm.run(5 * MINUTE, |swarm| saved(swarm.peer(0)) > 100, share);
-        assert!(goes_on, "known issue HANG 435: with room for {room}, each waits for the others");
+        assert!(goes_on, "with room for {room}, each waits for the others");
     }
 }
 
@@ -145,12 +144,10 @@ fn no_update_is_written_beside_a_checkpoint_that_needs_the_last_room() {
     let mut swarm = settled(0, 3);
     (swarm.disk(1).room, swarm.disk(1).counts_updates) = (Some(3), true);
     pass(&mut swarm, MINUTE / 2);
-    let mut last_update = 0;
     swarm.meddle = Box::new(move |peer, work| {
         if let (1, Work::StoreUpdate { seal, .. }) = (peer, work) {
-            // The floor, the update before and the checkpoint fill the disk.
-            assert!(!seal.is_checkpoint() || seal.closed != last_update + 1, "update {}", seal.closed);
-            last_update = seal.closed;
+            // The floor, the state before and the checkpoint fill the disk.
+            assert!(!seal.is_checkpoint(), "update {}", seal.closed);
         }
         None
     });
