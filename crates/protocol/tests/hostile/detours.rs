@@ -538,8 +538,10 @@ fn narrow(swarm: &mut Swarm, directions: &'static [(usize, usize)]) {
 }
 
 /// Whether chunks keep off a narrow path after a minute, and the swarm keeps its speed. The path then mends.
-fn is_avoided(seed: u64, directions: &'static [(usize, usize)]) -> bool {
-    let (mut whole, mut swarm) = (crowd(seed, charter(), 8, ms(500)), crowd(seed, charter(), 8, ms(500)));
+fn is_avoided(seed: u64, version: u32, directions: &'static [(usize, usize)]) -> bool {
+    let mut charter = charter();
+    charter.clauses.version = version;
+    let (mut whole, mut swarm) = (crowd(seed, charter.clone(), 8, ms(500)), crowd(seed, charter, 8, ms(500)));
     narrow(&mut swarm, directions);
     wait(&mut whole, 2 * MINUTE);
     wait(&mut swarm, MINUTE);
@@ -555,13 +557,17 @@ fn is_avoided(seed: u64, directions: &'static [(usize, usize)]) -> bool {
 #[test]
 fn a_detour_lasts_until_large_packets_pass() {
     for seed in 0..3 {
-        assert!(is_avoided(seed, &[(ONE, OTHER), (OTHER, ONE)]), "seed {seed}");
+        assert!(is_avoided(seed, swarmstep_protocol::VERSION, &[(ONE, OTHER), (OTHER, ONE)]), "seed {seed}");
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue LATE 3")]
 fn a_path_that_drops_large_packets_one_way_gets_a_detour_soon() {
-    let is_soon = |seed| is_avoided(seed, &[(OTHER, ONE)]) && is_avoided(seed, &[(ONE, OTHER)]);
+    // Roles follow the charter's hash, and so its version.
+    let is_soon = |seed| {
+        (3000..=swarmstep_protocol::VERSION)
+            .all(|it| is_avoided(seed, it, &[(OTHER, ONE)]) && is_avoided(seed, it, &[(ONE, OTHER)]))
+    };
     assert!((0..3).all(is_soon), "known issue LATE 3: over a minute later chunks still take the narrow path");
 }
