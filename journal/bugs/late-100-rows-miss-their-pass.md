@@ -22,3 +22,7 @@ A sampler gives back the batches that no step took when its next pass begins, an
 ## Cost, and what is left
 
 A peer remembers up to a million stretches of rows, in 24 MB. A batch that is abandoned four times is left for the next pass, since it may be what makes the loop fail. In a job of several ranks, only rank 0 gives batches back.
+
+## Attacks
+
+An independent test found that a rollback put a stream's ids into the pass, which ended every trainer that drew rows. It also found that the batch at which a loop had failed came back first. Both are mended.

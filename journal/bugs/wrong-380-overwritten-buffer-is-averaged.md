@@ -14,7 +14,7 @@ Whatever changed and was not recognised as a queue was taken for a statistic.
 
 `python/swarmstep/overwrites.py` keeps sums over the batches. A buffer is refused if successive batches write unrelated values, and the share of the old values that they keep is under a half by four standard deviations.
 A moving average keeps more, a counter keeps all, and a statistic that is replaced is much the same after each batch.
-While the old rows are all alike, as zeros are, no share can be measured. Then it is refused at the fourth batch if it has a row for each sample.
+While the old rows are all alike, as zeros are, no share can be measured.
 
 `unshared_buffers` leaves it to each peer. `averaged` keeps the mean, and the charter now says which buffers the organiser listed there. That lifts the refusal of a memory bank too.
 
@@ -25,5 +25,9 @@ While the old rows are all alike, as zeros are, no share can be measured. Then i
 
 ## Cost, and what is left
 
-A pool that begins as zeros looks exactly like a moving average of noise until an epoch has put values into it, so its first epochs are averaged. With eight batches an epoch, one of 32 by 16 values was refused after a median of 54 batches, and one of 16 values in all not within 300.
-A moving average of pure noise that begins as zeros, and has as many rows as a batch, is refused too. Each changed buffer outside a norm layer costs a few more passes on the processor.
+A buffer that begins as zeros looks exactly like a moving average of noise until an epoch has put values into it, so its first epochs are averaged. With eight batches an epoch, one of 32 by 16 values was refused after a median of 54 batches. One of which a batch changes under 16 values is never refused.
+A cumulative mean of noise, or a codebook that the first batch fills, is refused too unless it begins as zeros, since every batch of the first epoch overwrites it. Each changed buffer outside a norm layer costs a few more passes on the processor.
+
+## Attacks
+
+An independent test tried 33 kinds of buffer. A first draft refused at once whatever began as zeros and had a row for each sample. That took three sound moving averages, and was taken out. The draft also averaged a recognised queue that a pattern under `averaged` matched.

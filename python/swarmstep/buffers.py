@@ -109,7 +109,7 @@ class AveragedBuffers:
         return [it.place.name for it in lost]
 
     def refuse_memory_banks(self, rows: int, samples: int) -> None:
-        for it in self._possible_queues():
+        for it in self._unlisted():
             # A count of each row's visits is a counter like any other.
             is_float = it.values().is_floating_point()
             if is_float and it.place.offset in self._changed and queues.is_memory_bank(it.change(), rows, samples):
@@ -118,14 +118,17 @@ class AveragedBuffers:
                     "writes there: have the organiser list it under `unshared_buffers`, so that each peer keeps its own"
                 )
 
-    def refuse_overwritten(self, samples: int) -> None:
-        for it in self._possible_queues():
+    def refuse_overwritten(self) -> None:
+        for it in self._unlisted():
             # Values that are not sound are not pending.
             if it.place.offset not in self._changed or it.pending is None:
                 continue
+            # A history has one figure of each batch, and the mean of those is of use.
+            if queues.has_moved_along(it.change(), 1):
+                continue
             old = it.loaded()
             new = it.pending if it.values().is_floating_point() else np.rint(it.pending - it.state()) + old
-            if it.overwrites.holds_samples(old, new, samples):
+            if it.overwrites.holds_samples(old, new):
                 raise ModelMismatchError(
                     f"batches overwrite the buffer {it.place.name} with unrelated values, such as samples or noise, "
                     "whose mean is like none of them: have the organiser list it under `unshared_buffers`, so that "
@@ -133,7 +136,10 @@ class AveragedBuffers:
                 )
 
     def _possible_queues(self) -> list["_Buffer"]:
-        return [it for it in self._outside_norms() if it.slot.kind != "parameter" and it.place.name not in self._listed]
+        return [it for it in self._outside_norms() if it.slot.kind != "parameter"]
+
+    def _unlisted(self) -> list["_Buffer"]:
+        return [it for it in self._possible_queues() if it.place.name not in self._listed]
 
     def _outside_norms(self) -> list["_Buffer"]:
         return [it for it in self._buffers if not isinstance(it.slot.owner, _NormBase)]

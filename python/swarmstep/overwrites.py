@@ -18,26 +18,23 @@ _MOST_LIKENESS = 0.5
 _DEVIATIONS = 4.0
 """By so many standard deviations the share that is kept must fall short."""
 _FEWEST_PAIRS = 3
+_FEWEST_CHANGED = 16
+"""Fewer values, as in a history that has just begun to roll, can seem unrelated by chance."""
 
 
 class Overwrites:
     """What the batches have shown of one buffer."""
 
     def __init__(self, shape: tuple[int, ...]) -> None:
-        self._shape, self._has_row_for_each_sample = shape, False
+        self._shape = shape
         self._axes = [_Evidence(axis) for axis, size in enumerate(shape) if size > 1]
 
-    def holds_samples(self, old: Array, new: Array, samples: int) -> bool:
-        """Takes in that a batch of so many `samples` has made `new` of `old`. Gives whether that settles it."""
+    def holds_samples(self, old: Array, new: Array) -> bool:
+        """Takes in that a batch has made `new` of `old`. Gives whether that settles it."""
         old, new = old.reshape(self._shape), new.reshape(self._shape)
-        changed = old != new
-        for axis in self._axes:
-            axis.add(old, new, changed)
-        if len(self._axes) > 1 and self._shape[0] == samples > 1 and changed.reshape(samples, -1).any(1).all():
-            self._has_row_for_each_sample = True
-        # While all its rows are alike, as zeros are, no trace of them can be looked for.
-        if self._has_row_for_each_sample and self._axes[0].old_square == 0 and self._axes[0].are_unrelated():
-            return True
+        if (changed := old != new).sum() >= _FEWEST_CHANGED:
+            for axis in self._axes:
+                axis.add(old, new, changed)
         return any(axis.are_unrelated() and axis.keeps_nothing() for axis in self._axes)
 
 

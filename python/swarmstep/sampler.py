@@ -87,8 +87,9 @@ class Sampler:
         may_hold_one = self._count != self._count_at_step or self._count == self._batches
         if self._drawn and may_hold_one and (iterator := self._iterator()) is not None:
             self._rivals.add(iterator)
-        if self._drawn:
-            self._give_back([(ids.start, ids.stop) for batch in self._drawn for ids in batch.ids])
+        # The loop may have left because of the one batch that it has.
+        if unseen := list(self._drawn)[self._with_loop() == 1 :]:
+            self._give_back([(ids.start, ids.stop) for batch in unseen for ids in batch.ids])
         self._restart()
 
     def __iter__(self) -> Iterator[list[int]]:

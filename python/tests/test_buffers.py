@@ -611,7 +611,7 @@ def write_and_step(office, first, write, batches, **keys):
 @pytest.mark.parametrize("kind", OVERWRITTEN)
 def test_a_buffer_that_batches_overwrite_with_samples_is_refused(office, kind):
     with pytest.raises(swarmstep.ModelMismatchError, match=r"overwrite the buffer kept.*`unshared_buffers`"):
-        write_and_step(office, *OVERWRITTEN[kind], batches=16)
+        write_and_step(office, *OVERWRITTEN[kind], batches=60)
 
 
 def test_and_is_averaged_if_the_organiser_lists_it(office):
@@ -631,6 +631,25 @@ def test_and_is_averaged_if_the_organiser_lists_it(office):
 )
 def test_statistics_are_not_taken_for_samples(office, write):
     assert write_and_step(office, torch.zeros(16, 6), write, batches=60).kept.any()
+
+
+def test_nor_is_one_that_has_as_many_rows_as_a_batch(office):
+    assert write_and_step(office, torch.zeros(BATCH, 6), lambda it: it.lerp_(torch.randn_like(it), 0.1), 20).kept.any()
+
+
+def test_nor_is_a_history_of_each_batchs_largest_value(office):
+    def roll(kept):
+        kept.copy_(torch.cat([torch.randn(64).max()[None], kept[:-1]]))
+
+    assert write_and_step(office, torch.zeros(16), roll, batches=120).kept.all()
+
+
+def test_a_queue_is_recognised_though_a_pattern_under_averaged_matches_it(office):
+    def enqueue(kept):
+        kept.copy_(torch.cat([torch.randn(BATCH, 9), kept[:-BATCH]]))
+
+    with pytest.warns(UserWarning, match="hold a queue of samples"):
+        write_and_step(office, ROWS[:32] / SCALES, enqueue, batches=1, averaged=["k*"])
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 380: zeros leave no trace to look for")

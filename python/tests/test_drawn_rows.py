@@ -268,4 +268,4 @@ def test_batches_that_were_drawn_ahead_and_never_used_are_drawn_again(office):
     with warnings.catch_warnings():
         warnings.simplefilter("ignore")
         sampler = office.first(model).sampler(data, 4, ahead=2)
-        assert list(islice(sampler, 3)) == list(islice(sampler, 3))
+        assert list(islice(sampler, 3))[1:] == list(islice(sampler, 2))

@@ -168,7 +168,8 @@ impl Pass {
                 // A gap in a peer's track is of batches that it has left out, or will compute again.
                 self.strike(ids, contribution.samples().0);
                 counted.insert(ids.start, ids.end);
-                self.counted.push_back((seal.closed, ids.clone()));
+                // A stream's ids are no rows.
+                self.counted.extend((ids.end <= self.count).then(|| (seal.closed, ids.clone())));
                 if Some(contribution.contributor) != self.own {
                     self.track.take_if(|track| track.start < ids.end && ids.start <= track.end);
                 }

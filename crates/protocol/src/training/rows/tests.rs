@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use swarmstep_tensor::Hash;
 
 use super::*;
-use crate::fixtures::{CHARTER, TARGET, chunks, closing, roster, sealed, skipping};
+use crate::fixtures::{CHARTER, TARGET, chunks, closing, contribution, roster, sealed, skipping, update};
 use crate::types::seal::Seal;
 
 fn seating(peers: u32, seat: usize) -> Seating {
@@ -74,6 +74,17 @@ fn rows_whose_step_is_undone_return_to_the_pass() {
     };
     let seals = [closing(&genesis, 1, &chunks(1.0)), skipping(&genesis, 1, Epoch(5))].map(sealed);
     assert_eq!((unused(&seals[..1]), unused(&seals)), (0, TARGET));
+}
+
+#[test]
+fn but_a_streams_samples_do_not() {
+    let (genesis, first) = (Seal::genesis(&CHARTER), 1 << 40);
+    let streamed = update(vec![vec![contribution(first..first + TARGET, Epoch(1), genesis.state_root())]]);
+    let mut step = closing(&genesis, 1, &chunks(1.0));
+    step.update = Some(streamed);
+    let mut rows = Rows::new(&CHARTER, 10_000, 0).unwrap();
+    [step, skipping(&genesis, 1, Epoch(5))].map(sealed).iter().for_each(|seal| rows.sealed(seal));
+    assert_eq!(rows.pass.unwrap().unused_end(first), None);
 }
 
 #[test]
