@@ -199,6 +199,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 485](wrong-485-rollback-loses-a-final-rate.md) | a rollback into the warm-up loses a cool-down's final rate | fixed |
 | [WRONG 486](wrong-486-close-leaves-a-restarted-peer-waiting.md) | `amend --close` says that a restarted peer will leave, and it waits for ever | fixed |
 | [WRONG 487](wrong-487-follow-skips-the-optimizers-state.md) | `export --follow --optimizer` takes a file without the optimizer's state for its own | fixed |
+| [WRONG 488](wrong-488-listing-ends-the-run.md) | `amend` with no change delivers an end that was never pasted | fixed |
 
 ## Security holes
 
@@ -321,6 +322,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 391](hang-391-lan-undialable-after-a-visitor.md) | one visitor with a public address left a whole LAN undialable | fixed |
 | [HANG 392](hang-392-given-address-is-anothers.md) | a peer that was given the first peer's public address dialled nobody | fixed |
 | [HANG 420](hang-420-restart-awaits-a-claim.md) | a first peer that restarts among fewer than three voters waits for a person | **open** |
+| [HANG 435](hang-435-peers-that-share-a-disk-wait.md) | peers that have filled one disk wait for each other | fixed |
+| [HANG 436](hang-436-update-takes-the-checkpoints-room.md) | an update takes the room of the checkpoint that is being written | fixed |
 | [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |
 
 ## Other broken promises

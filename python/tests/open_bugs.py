@@ -20,6 +20,7 @@ EVIDENCE = {
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
 ALWAYS_SHOWN = {"wrong-390", "hang-200"}
 # These are fixed, and no quicker test shows them. Their scripts must pass.
+# `make bugs` plays the other fixed ones.
 FIXED = {"hang-130", "late-111"}
 MOST_SET_UPS = 3
 
@@ -30,10 +31,10 @@ def marked(script):
     return pytest.param(script, id=script.stem, marks=fails)
 
 
-@pytest.mark.parametrize("script", [marked(it) for it in open_scripts()])
+@pytest.mark.parametrize("script", [marked(it) for it in open_scripts() if bug_of(it) in {*EVIDENCE, *FIXED}])
 def test_the_bug_does_not_show(script, tmp_path):
-    # Only a play that never got as far as its fault is repeated.
-    for _ in range(MOST_SET_UPS):
+    # An open bug's script is played again if it did not get into the position that the bug needs.
+    for _ in range(1 if bug_of(script) in FIXED else MOST_SET_UPS):
         if (code := play([*ISOLATED, str(script)], tmp_path / "log")) != 2:
             break
     said = (tmp_path / "log").read_text(errors="replace").strip()

@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from open_bugs import FIXED
+from open_bugs import EVIDENCE
 
 from outside.reproduce import bug_of, open_scripts
 
@@ -88,7 +88,7 @@ def test_the_bugs_that_are_not_fixed_are_those_with_an_expected_failure_and_are_
     tests = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("python/tests/*.py")]
     marks = r'(?:expected = "known issue |raises=KnownIssue, reason=")(LIMIT|[A-Z]+ \d+)'
     expected = {bug for test in tests for bug in re.findall(marks, test.read_text(encoding="utf-8"))}
-    expected |= {re.sub("-0*", " ", bug.upper()) for bug in set(map(bug_of, open_scripts())) - FIXED}
+    expected |= {re.sub("-0*", " ", bug.upper()) for bug in set(map(bug_of, open_scripts())) & set(EVIDENCE)}
     reproduced = {bug for page, bug in left.items() if "**No test reproduces it.**" not in pages[page]}
     # What is left of CHECK 4 is HOLE 3.
     assert expected == reproduced - {"CHECK 4"}

@@ -135,3 +135,27 @@ def test_a_trainers_own_loss_may_divide_by_the_accumulation(office, connected):
     trainer = Dividing(model, settings, lambda rows: {"rows": rows}, range(ROWS), until_epoch=2, **joining)
     trainer.train()
     assert_matches(model, reference, office.cleanup.enter_context(trainer.swarm), entropy)
+
+
+def backward_from_detached_scores(model, rows):
+    scores = model.table(INPUTS[rows]).transpose(1, 2)
+    cross_entropy(leaf := scores.detach().requires_grad_(), LABELS[rows]).backward()
+    scores.backward(leaf.grad)
+
+
+@pytest.mark.parametrize(
+    "backward",
+    [
+        lambda model, rows: (entropy(model, rows, "sum") / 0.693 / int((LABELS[rows] >= 0).sum())).backward(),
+        lambda model, rows: (entropy(model, rows, "none").mean() / (LABELS[rows] >= 0).float().mean()).backward(),
+        backward_from_detached_scores,
+    ],
+    ids=["a constant divides first", "a mean over a mean", "detached scores"],
+)
+def test_a_mean_whose_count_cannot_be_read_is_refused(office, backward):
+    model, _, optimizer = begin(office, OwnCausal)
+    loader = batches(optimizer)
+    with pytest.raises(swarmstep.WeightError):
+        while optimizer.epoch < 20:
+            backward(model, next(loader))
+            optimizer.step()

@@ -15,10 +15,10 @@ NAMES = ["ada", "bob"]
 TARGET = 24
 
 
-def together(peers, batches_of, counted=3):
+def together(peers, batches_of, counted=3, is_awaited=lambda seal: True):
     """Trains until `counted` epochs have had batches of all, and gives the seals up to where the first peer stopped.
 
-    `batches_of(index, peer)` gives an iterator that hands in a batch each time.
+    `batches_of(index, peer)` gives an iterator that hands in a batch each time. It goes on until a seal `is_awaited`, too.
     """
     seals, last, deadline = [], [None], time.monotonic() + PATIENCE_S
 
@@ -28,7 +28,8 @@ def together(peers, batches_of, counted=3):
             assert time.monotonic() < deadline
             if index == 0 and last[0] is None:
                 seals.extend(peer.seals())
-                if sum(len({it.peer for it in seal.contributions}) == len(peers) for seal in seals) >= counted:
+                of_all = sum(len({it.peer for it in seal.contributions}) == len(peers) for seal in seals)
+                if of_all >= counted and any(map(is_awaited, seals)):
                     last[0] = peer.epoch + 2
             if last[0] is not None and peer.epoch >= last[0]:
                 return
@@ -118,7 +119,9 @@ def train_bigram(office, width, optimizer, **keys):
             models[index](rows).backward()
             yield peer.step(weight=rows[:, 1:].count_nonzero())
 
-    return original, models[0], [texts[rows_in(seal, first)] for seal in together([first, *others], batches)]
+    # The last position moves only once a text of the full length has counted.
+    seals = together([first, *others], batches, is_awaited=lambda seal: texts[rows_in(seal, first), -1].any())
+    return original, models[0], [texts[rows_in(seal, first)] for seal in seals]
 
 
 @pytest.mark.parametrize("clip_norm", [0.3, 100.0])
@@ -149,14 +152,12 @@ def test_running_statistics_are_neither_clipped_nor_counted_in_the_norm(office, 
 
 @pytest.mark.parametrize(("codec", "width"), [("rot2-4", 3), ("rot2-4", 50), ("rot4-4", 300)])
 def test_rows_that_no_text_uses_do_not_move_under_adamw(office, codec, width):
-    before, after, epochs = train_bigram(office, width, "[optimizer]\nlr = 0.01\nweight_decay = 0\n", codec=codec)
+    before, after, _ = train_bigram(office, width, "[optimizer]\nlr = 0.01\nweight_decay = 0\n", codec=codec)
     tokens, positions = (
         (after.state_dict()[it] != before.state_dict()[it]) for it in ["tokens.weight", "positions.weight"]
     )
     assert tokens.any(1).tolist() == [row % 3 == 0 and 0 < row <= 60 for row in range(64)]
-    # Each run draws its own texts, which may lack one of the full length.
-    reached = int(torch.cat(epochs)[:, 1:].count_nonzero(1).max())
-    assert positions.any(1).tolist() == [row < reached for row in range(20)]
+    assert positions.any(1).tolist() == [row < 12 for row in range(20)]
 
 
 def test_a_peer_that_starts_again_replays_clipped_updates_with_zeros_to_the_same_bits(office):
