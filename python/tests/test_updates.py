@@ -18,7 +18,7 @@ TARGET = 24
 def together(peers, batches_of, counted=3, is_awaited=lambda seal: True):
     """Trains until `counted` epochs have had batches of all, and gives the seals up to where the first peer stopped.
 
-    `batches_of(index, peer)` gives an iterator that hands in a batch each time. It goes on until a seal `is_awaited`, too.
+    `batches_of(index, peer)` gives an iterator that hands in a batch each time. One seal must be `is_awaited`.
     """
     seals, last, deadline = [], [None], time.monotonic() + PATIENCE_S
 
