@@ -23,3 +23,8 @@ A router's other outside port is given up after half a minute in which no call h
 ## Cost, and what is left
 
 Until the next start, calls to the regained port use TCP alone. An outside port that has been proved is kept, since taking the usual one could take it from a housemate that is restarting.
+
+## Attacks
+
+An independent test found two flaws. The fix took the port from a peer that was restarting, which then could not start. It must now have been free for 20 s (`a_port_is_not_taken_from_a_program_that_restarts`). A program that is away for longer still loses it.
+The router was never asked for the regained port. It now is, unless the peer has an address already ([the script](../../outside/bugs/open/hang_130_regained_port_is_not_forwarded.py)).

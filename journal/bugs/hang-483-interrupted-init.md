@@ -21,3 +21,7 @@ It is filled as `first-peer.unfinished`. If that is there, and the recipe and th
 ## What is left
 
 If it stops during its first few small files, `init` asks for a new folder. It deletes nothing, and nothing has been made that could be used.
+
+## Attacks
+
+An independent test killed `init` at each of its 39 syncs. From the twelfth on, the run was whole after a second `init`. [A job with random first weights](hang-540-init-with-random-weights.md) cannot be finished.

@@ -18,3 +18,8 @@ It does not sign more by itself: the pending revocation may be an old one, after
 ## Tests
 
 `a_backups_revocation_that_is_delivered_later_is_called_done_only_if_it_ends_the_newest_invitation`, in `crates/cli/tests/invitations.rs`.
+
+## Attacks
+
+An independent test found a regression. A copy revoked a name offline, had the line delivered, and invited the name again. Every later command said to revoke it again, which would end the new invitation.
+That stops once the folder has invited the name (`a_backup_does_not_ask_to_revoke_a_name_that_it_has_invited_again`). A copy can revoke one name offline only six times. Online, 31 times held.

@@ -21,3 +21,8 @@ The index has a hash of what its tokens stand for, and `init` compares that with
 ## Cost, and what is left
 
 If the model comes with no tokenizer, nothing can be compared, and `init` says so. A job with `config` learns its tokens anew, and takes any.
+
+## Attacks
+
+An independent test found that an older index was refused if its tokenizer had a relative path and `init` ran elsewhere. That is now looked for beside the recipe too.
+A recipe with both `model` and `weights` was not checked, and now is. The test above covers both.

@@ -17,3 +17,7 @@ A folder that has joined a run gets them as soon as the options are parsed.
 ## Tests
 
 `test_limits_and_switches_outlast_trains_that_fail_until_they_are_set_again`, in `python/tests/test_volunteers_limits.py`.
+
+## Attacks
+
+An independent test found that a `train` with another volunteer's invitation was refused, and still changed the folder's caps. `join` did so at 07173f4d too. The refusal now comes first (`a_folder_serves_one_volunteer_for_good_whatever_their_invitation`).

@@ -22,3 +22,7 @@ After a cool-down, `--decay none` also signs and shows the peak and the warm-up 
 
 What 07173f4d has signed keeps its meaning, so give such a run `--lr` before a rollback. A cool-down that was only changed begins again from the checkpoint's rate, as the guide says.
 If `--lr` has followed it, a final rate above 0 is then scaled from that rate too. Name `--final-lr` with it to fix the value.
+
+## Attacks
+
+In an independent test the held rate outlasted a rollback into the warm-up, and exports agreed. If an offline `--decay none` is pasted after a later `--lr` has begun, the rates are right, but the command now says that the held rate came too late, and exits with 2.

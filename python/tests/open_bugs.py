@@ -13,6 +13,7 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 EVIDENCE = {
     "wrong-390": "consent was asked for",
     "hole-100": "Ada's machines by themselves",
+    "hang-540": "is there already",
     "hang-200": "`recover --yes` exits 2",
     "lost-19": "the saved history now lacks epochs",
     "late-306": "MB",

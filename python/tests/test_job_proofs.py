@@ -8,7 +8,7 @@ import swarmstep
 import torch
 from safetensors.torch import load_file, save_file
 from swarmstep import _core
-from swarmstep.jobs import description, models, shard
+from swarmstep.jobs import description, models, prepare, shard
 from test_train import CONFIG, MODEL_JOB, RUN, TEXT, prepared
 from transformers import GPT2Tokenizer
 
@@ -149,7 +149,7 @@ def test_shards_are_signed_only_if_their_tokens_mean_the_same_to_the_model(folde
         out = folder / f"{name}-shards"
         shard.main([str(folder / "ab.txt"), f"--tokenizer={folder / name}", "--length=16", f"--out={out}"])
         if not has_hash:
-            index = json.loads((out / "index.json").read_text())
+            index = json.loads((out / "index.json").read_text()) | {"tokenizer": name}
             (out / "index.json").write_text(json.dumps({key: it for key, it in index.items() if key != "vocabulary"}))
         return prepared(folder, model="base", shards=out.name).get("problem")
 
@@ -158,6 +158,8 @@ def test_shards_are_signed_only_if_their_tokens_mean_the_same_to_the_model(folde
     assert problem("extended", ["<|endoftext|>", "a", "b", "c"]) is None
     assert "mean other things" in problem("other", ["<|endoftext|>", "b", "a"])
     assert "from bytes" in prepared(folder, model="base")["problem"]
+    with_own_weights = {"table": {"model": "base", "shards": "shards"}, "folder": str(folder), "weights": None}
+    assert "from bytes" in prepare.answer(json.dumps(with_own_weights))
 
 
 def test_what_a_models_code_freezes_stays_frozen_in_its_loaded_weights(folder):

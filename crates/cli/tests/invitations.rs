@@ -428,6 +428,18 @@ fn a_backups_revocation_that_is_delivered_later_is_called_done_only_if_it_ends_t
 }
 
 #[test]
+fn a_backup_does_not_ask_to_revoke_a_name_that_it_has_invited_again() {
+    let (home, _peer) = run();
+    let backup = back_up(home.path());
+    let line = printed(swarmstep(backup.path(), &["revoke", "cat", "--offline"]));
+    printed(swarmstep(backup.path(), &["revoke", "--deliver", line.trim()]));
+    let cat = printed(swarmstep(backup.path(), &["invite", "cat", "--vote"]));
+    let said = String::from_utf8(swarmstep(backup.path(), &["invite", "eve", "--vote"]).stderr).unwrap();
+    assert!(is_welcome(&cat) && !said.contains("MAY STILL GET IN"), "{said}");
+    assert!(Office::open(backup.path()).unwrap().undelivered().unwrap().is_empty());
+}
+
+#[test]
 fn a_backup_revokes_a_volunteer_who_was_invited_after_it_was_made() {
     let (home, _peer) = run();
     let backup = back_up(home.path());

@@ -90,7 +90,7 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
         from ..weights import save_weights
         from . import configs, models, proof
 
-        name = str(local) if (local := folder / table[key]).exists() else table[key]
+        name = _path_or_name(table[key], folder)
         given, loads = _config(name), key == "model" and weights is not None
         if loads and given.get("quantization_config"):
             raise JobError(f"{name} is quantized, and a run trains whole weights: name the model that it was made from")
@@ -99,8 +99,8 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
         config = configs.configure(job.config)
         with _blaming("shards"):
             models.check_rows(config, index)
-            if loads:
-                _check_tokenizer(name, index)
+            if key == "model":
+                _check_tokenizer(name, index, folder)
         model = models.load(name, config) if loads else models.build(config)
         if weights is not None:
             save_weights(model, weights)
@@ -110,7 +110,11 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
     return job
 
 
-def _check_tokenizer(model: str, index: Index) -> None:
+def _path_or_name(name: str, folder: Path) -> str:
+    return str(local) if (local := folder / name).exists() else name
+
+
+def _check_tokenizer(model: str, index: Index, folder: Path) -> None:
     """Raises unless the tokens mean to these trained weights what they stand for in the text."""
     try:
         own = tokenizing.named(model).vocabulary(index.largest_token)
@@ -118,8 +122,9 @@ def _check_tokenizer(model: str, index: Index) -> None:
         say(f"Note: {model} has no tokenizer to compare with, so see that {index.tokenizer} is the one it learned.")
         return
     advice = f"make them again, with --tokenizer {model}"
+    theirs = _path_or_name(index.tokenizer, folder)
     try:
-        used = index.vocabulary or tokenizing.named(index.tokenizer).vocabulary(index.largest_token)
+        used = index.vocabulary or tokenizing.named(theirs).vocabulary(index.largest_token)
     except JobError as error:
         raise JobError(f"the shards' tokenizer, {index.tokenizer}, is not there to compare: {advice}") from error
     if used != own:

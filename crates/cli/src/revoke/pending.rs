@@ -58,7 +58,8 @@ fn outrun_names(office: &Office, notice: &Notice) -> Result<BTreeSet<Name>, Fail
     }
     for (name, signed) in pending.into_iter().filter(|(_, signed)| signed.len() > UNSEEN_INVITATIONS) {
         let last = Notice { revocation: signed[signed.len() - 1], ..notice.clone() };
-        if is_delivered(&last, &office.revoked()?)? != Some(false) {
+        // If this folder has invited the name since, a later invitation is meant to get in.
+        if !office.has_invited(&name)? && is_delivered(&last, &office.revoked()?)? != Some(false) {
             outrun.insert(name);
         }
     }

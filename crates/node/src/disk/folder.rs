@@ -89,6 +89,7 @@ pub fn while_idle<T>(
     let invitation = invitation.map_or_else(|| read_invitation(folder), |given| Ok(Some(given.clone())))?;
     let Some(invitation) = invitation.filter(|_| folder.is_dir()) else { return Ok(None) };
     let _locked = Survey::of(folder, invitation.run())?;
+    refuse_anothers(folder, &invitation)?;
     Ok(Some(work()))
 }
 

@@ -26,6 +26,7 @@ mod sessions;
 mod short_frames;
 mod stack;
 mod streams;
+mod taken_port;
 #[cfg(test)]
 mod tests;
 
@@ -60,6 +61,7 @@ use self::reach::Reach;
 use self::routing::Porch;
 use self::sessions::Sessions;
 use self::stack::Behaviour;
+use self::taken_port::TakenPort;
 use crate::Counters;
 use crate::admission::Admission;
 use crate::clock::Clock;
@@ -102,7 +104,7 @@ pub(crate) struct Network {
     listener: Option<ListenerId>,
     listen_address: SocketAddr,
     /// Its usual port, while something else has that.
-    taken_port: Option<u16>,
+    taken_port: Option<TakenPort>,
     /// The port that it took meanwhile, and still listens on.
     spare_port: Option<u16>,
     sessions: Sessions,
@@ -178,7 +180,8 @@ impl Network {
             tracing::warn!(
                 "this peer's usual port, {usual}, is taken: it uses {port}, and {usual} too once that is free"
             );
-            (network.taken_port, network.spare_port) = (Some(usual), Some(port));
+            network.taken_port = Some(TakenPort::new(SocketAddr::new(listen.ip(), usual)));
+            network.spare_port = Some(port);
         }
         network.quic.open(network.listen_address);
         network.reach = Reach::new(settings.public_address.map(|public| match public.port() {
@@ -204,8 +207,12 @@ impl Network {
 
     /// Invitations, other peers' folders and the router's forward all name that port.
     fn regain_usual_port(&mut self) {
-        if self.taken_port.is_some_and(|port| self.listen(SocketAddr::new(self.listen_address.ip(), port)).is_ok()) {
+        if self.taken_port.as_mut().and_then(TakenPort::pass_second).is_some_and(|usual| self.listen(usual).is_ok()) {
             self.taken_port = None;
+            // The router's port stays as it is if others have been told of it.
+            if self.port_mapping.is_some() && self.announced.is_none() && self.reach.given.is_none() {
+                self.port_mapping = PortMapping::start(self.listen_address, None, self.identity.key());
+            }
             self.reach.doubt();
         }
     }

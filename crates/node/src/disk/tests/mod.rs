@@ -183,6 +183,9 @@ fn a_folder_serves_one_volunteer_for_good_whatever_their_invitation() {
     };
     occupy_as("ada", 0).unwrap();
     assert!(matches!(occupy_as("carl", 0), Err(FolderError::AnothersFolder { .. })));
+    let carls = organiser.invite(&"carl".parse().unwrap(), 0);
+    let kept = crate::disk::while_idle(home.path(), Some(&carls), || panic!("this would change ada's caps"));
+    assert!(matches!(kept, Err(FolderError::AnothersFolder { .. })));
     occupy_as("ada", 1).unwrap();
 }
 
