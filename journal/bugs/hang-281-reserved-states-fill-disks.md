@@ -35,3 +35,10 @@ Three new messages, and one more round trip before an order takes force. In a ru
 A holder presses an order for a minute, and keeps it only in memory. If it has reserved the state, and is restarted or cut off before anybody has heard of enough reservations, the state stays until the next order.
 It cannot tell that from a run in which another peer has taken the order and gone off. To press for ever would free the room, but could roll the run back weeks later.
 `a_blackout_just_after_the_holders_have_reserved_a_state_leaves_that_on_no_disk` is expected to fail.
+
+## Attacks
+
+In an independent test, saving went on after three interrupted rollbacks on disks of under five states, also in a paused run and through a blackout.
+
+It found one more cost. If one of only three peers freezes between its copy and the delivery, the rollback no longer goes through as it did at 07173f4d. The command waits 90 s and says that the order may be in force,
+and a second one says that no peer in reach has heard of it. The order took force when the third peer woke, even after `sign --abandon`.

@@ -1,0 +1,23 @@
+# HANG 510: `export --follow` pauses a holder whose older checkpoints fill the same disk
+
+**Open.** It came with the fix of [HANG 30](hang-30-holder-fills-its-own-disk.md#a-short-shortage-deleted-saved-checkpoints)'s cost, which deleted saved checkpoints and so was worse.
+
+## How it showed
+
+An independent test of that fix had `export --follow` write to the first peer's disk. Once that was nearly full, the peer paused with a dozen older checkpoints on it, and a run of three saved nothing. 07173f4d deleted those and went on.
+
+Since the fix of [HANG 435](hang-435-peers-that-share-a-disk-wait.md) it has shown with a checkpoint at every epoch, and not with one at every fourth.
+
+## Cause
+
+The follower takes a state's room at each save. The holder waits ten minutes for room that another program has taken, and until then only stops growing (`storage/room.rs`).
+
+## What was tried
+
+A holder with under four states free gave up two older checkpoints for each new one, without waiting. That cured it on real peers. But a short shortage on such a disk then costs saved checkpoints again, and `a_holder_gives_up_older_checkpoints_for_its_own_next_ones_but_not_in_a_short_shortage` failed. So it was left out.
+
+It could instead do so only if the shortage has outlasted a checkpoint that it stored. That has not been tried. Until then, set `--history` so that the exports fit too.
+
+## Test
+
+`a_holder_makes_room_for_a_program_that_copies_each_saved_checkpoint_to_its_disk`, in `crates/protocol/tests/hostile/room.rs`, is expected to fail.
