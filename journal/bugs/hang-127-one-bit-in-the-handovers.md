@@ -22,3 +22,8 @@ A vote file whose anchor does not follow from the log is left on the disk. The p
 ## Cost
 
 If no other peer has the handovers, its user must delete `votes` before `recover --force`. The warning says so.
+
+## Attacks
+
+An independent test damaged or deleted the log at the steward and at another voter, also after a rollback, and they voted on. But a log that is missing gets no warning. With both of two missing,
+`recover --force` said only that no peer can vote. It now names the remedy.

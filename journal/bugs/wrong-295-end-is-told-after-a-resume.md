@@ -24,3 +24,12 @@ One that is a moment late, and finds no quorum any more, goes by its anchor. But
 
 A trainer that sleeps through the end, and wakes when the first peer and the other voters have left, waits and says why. A run that is resumed within the 4 s can still lose a trainer that is cut off just then.
 A closed run's peers do not wait for an answer, since nobody stays to give one.
+
+## Attacks
+
+An independent test found one regression, which is fixed. A loop had been told of the end, the steward of two restarted, and the run was closed. The peer asked again, met the doubt, and `stay()` raised.
+It now remembers the state that it has told (`an_end_that_was_told_stands_at_the_close_though_the_steward_has_restarted_since`). And `claim` no longer advises another folder for a running peer that needs no claim.
+
+The cost is wider than is said above. Beside the first peer, a sleeper also waited until the run was closed if there was no steward, or three of five voters had been killed.
+
+Sleepers among two and four voters held, and so did ends among peers of mixed releases and after forced orders. A loop that is busy and awake does not: [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md).

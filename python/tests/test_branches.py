@@ -285,3 +285,5 @@ def test_a_first_peer_that_restarts_alone_is_backed_once_it_is_claimed_while_it_
     assert not first.backed
     assert "may now seat more voters" in command("claim", "--dir", first.folder)
     train(first, lambda: first.backed)
+    again = subprocess.run([COMMAND, "claim", "--dir", first.folder], capture_output=True, text=True)
+    assert again.returncode and "awaits no claim" in again.stderr

@@ -39,6 +39,13 @@ impl Command {
                 println!("{dir} is taken to be its peer's newest folder. That peer may now seat more voters.");
                 return Ok(ExitCode::SUCCESS);
             }
+            Err(FolderError::InUse(_)) => {
+                return Err(format!(
+                    "{dir} is in use by a peer that awaits no claim, so nothing was changed. If the folder was moved, \
+                     stop that peer first"
+                )
+                .into());
+            }
             claimed => claimed?,
         };
         match (has_vote_again, vouch(&self.dir)?) {

@@ -174,7 +174,10 @@ pub enum Problem {
          the run goes on; if it does not, run `swarmstep recover` again"
     )]
     WarrantPending,
-    #[error("no peer in reach can vote: start one whose invitation may vote, and name it with --peer HOST:PORT")]
+    #[error(
+        "no peer in reach can vote: start one whose invitation may vote, and name it with --peer HOST:PORT. If every \
+         peer's handovers.log is lost or damaged, stop them, delete the file votes in each folder, and start them again"
+    )]
     NoVoters,
     #[error("that could give up saved work, so nothing was signed: if it cannot be helped, give --force")]
     Loss,

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use swarmstep_tensor::Hash;
+
 use super::Peer;
+use crate::types::anchor::Floor;
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::charter::{Charter, Halt};
 use crate::types::ids::BytesPerSecond;
@@ -40,6 +43,14 @@ pub(super) struct Finishing {
     /// See [`Snapshot::is_end_unconfirmed`](crate::Snapshot::is_end_unconfirmed).
     pub is_unconfirmed: bool,
     pub finish: Option<Finish>,
+    /// The last state with which it has said that the run ends.
+    told: Option<Hash>,
+}
+
+impl Finishing {
+    fn begin_again(&mut self) {
+        *self = Self { told: self.told, ..Self::default() };
+    }
 }
 
 /// Whether a peer may have slept through a resume. A shorter pause than [`LINGER`] only delays the telling as that does.
@@ -52,7 +63,8 @@ pub(super) struct Sleep {
 
 impl Peer {
     pub(super) fn on_long_sleep(&mut self) {
-        (self.sleep.is_out_of_date, self.finishing) = (true, Finishing::default());
+        self.sleep.is_out_of_date = true;
+        self.finishing.begin_again();
         self.anchoring.reads.forget_the_end();
     }
 
@@ -89,7 +101,7 @@ impl Peer {
         let tip = self.replica.tip();
         if tip.halt() < Some(Halt::Ended) || self.replica.shown().is_none_or(|held| held.seal.hash() != tip.hash()) {
             self.anchoring.reads.forget_the_end();
-            return self.finishing = Finishing::default();
+            return self.finishing.begin_again();
         }
         let has_all_saved = self.ask_about_the_end();
         let (cx, tip) = (&self.cx, self.replica.tip());
@@ -121,12 +133,19 @@ impl Peer {
         let since = self.finishing.settled_at.filter(|_| !self.exchange.is_serving_state(cx) || has_waited);
         self.finishing.settled_at = is_settled.then(|| since.unwrap_or(cx.now));
         let is_needed = self.is_voter() || voters.holders(plan).iter().any(|holder| holder.contact.id == cx.me.id);
-        let finish = match (is_last && has_all_saved != Some(false), is_needed && !is_closed) {
+        // A voter that has restarted since the end was told knows nothing against it.
+        let still_stands =
+            self.finishing.told == Some(tip.state_root()) && self.anchoring.reads.at_the_end == Some(Floor::unknown());
+        let is_true_end = is_last && (has_all_saved != Some(false) || still_stands);
+        let finish = match (is_true_end, is_needed && !is_closed) {
             (false, _) => Finish::LeaveUnconfirmed,
             (true, true) => Finish::Stay,
             (true, false) => Finish::Leave,
         };
         self.finishing.finish = self.finishing.settled_at.filter(|&at| cx.since(at) >= LINGER).and(Some(finish));
+        if is_true_end && self.finishing.finish.is_some() {
+            self.finishing.told = Some(tip.state_root());
+        }
     }
 
     /// Whether a seal is in the tip's history, and ends the run with the tip's state.

@@ -14,9 +14,10 @@ use crate::swarm::{Letter, ORGANISER, Swarm, charter, id};
 
 const LONER: usize = 4;
 
-/// Delivers the organiser's first amendment, which halts the run at once.
-pub fn halt_now(swarm: &mut Swarm, halt: Halt) {
-    let amendments = signed_for(swarm.peer(0).charter(), ORGANISER, Epoch(1), &[Change::Halt(Some(halt))]);
+/// Delivers the organiser's first amendments, which halt the run at once.
+pub fn halt_now(swarm: &mut Swarm, halts: &[Halt]) {
+    let changes = Vec::from_iter(halts.iter().map(|&halt| Change::Halt(Some(halt))));
+    let amendments = signed_for(swarm.peer(0).charter(), ORGANISER, Epoch(1), &changes);
     deliver(swarm, 0, &amendments);
 }
 
@@ -159,11 +160,24 @@ fn a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end() {
 }
 
 #[test]
+#[should_panic(expected = "known issue WRONG 520")]
+fn a_peer_that_is_cut_off_through_a_resume_stops_telling_of_the_old_end() {
+    let mut swarm = crowd(0, charter(), LONER + 1, Duration::from_millis(200));
+    halt_now(&mut swarm, &[Halt::Ended]);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}));
+    swarm.tamper = Box::new(|it| ((it.from == LONER) == (it.to == LONER)).then_some(it));
+    deliver(&mut swarm, 0, &signed(ORGANISER, Epoch(1), &[Change::Halt(Some(Halt::Ended)), Change::Halt(None)]));
+    let has_saved_more = |swarm: &Swarm| swarm.peer(0).anchors().saved() > swarm.peer(LONER).anchors().saved();
+    assert!(swarm.run(3 * RECOVERY, has_saved_more, |_, _| {}));
+    assert!(swarm.peer(LONER).snapshot().finish.is_none(), "known issue WRONG 520");
+}
+
+#[test]
 fn a_peer_that_slept_through_the_end_is_told_of_it_beside_the_steward_though_the_others_have_left() {
     let mut charter = charter();
     charter.clauses.steward = Some(id(0).key);
     let mut swarm = crowd(0, charter, LONER + 1, Duration::from_millis(200));
-    halt_now(&mut swarm, Halt::Ended);
+    halt_now(&mut swarm, &[Halt::Ended]);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(LONER).snapshot().tip.halt().is_some(), |_, _| {}));
     swarm.freeze(LONER, RECOVERY);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(1).snapshot().finish.is_some(), |_, _| {}));

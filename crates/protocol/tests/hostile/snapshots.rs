@@ -168,7 +168,7 @@ fn beside_a_voter_in_doubt_no_read_passes_and_no_end_is_told_until_it_is_claimed
         assert!(get_backed(&mut swarm, &online, RECOVERY));
         assert_eq!(passes(&mut swarm, 1), [false; 2]);
         assert!(swarm.peer(1).snapshot().has_met_doubt);
-        halt_now(&mut swarm, halt);
+        halt_now(&mut swarm, &[halt]);
         wait(&mut swarm, 3 * RECOVERY);
         assert_eq!(finishes(&swarm), [(halt == Halt::Closed).then_some(Finish::LeaveUnconfirmed); 2]);
 
@@ -192,4 +192,17 @@ fn a_voter_that_has_lost_only_its_handovers_fetches_them_and_votes_on() {
             assert_eq!(swarm.disk(index).votes.as_ref().map(|it| it.id()), file);
         }
     }
+}
+
+#[test]
+fn an_end_that_was_told_stands_at_the_close_though_the_steward_has_restarted_since() {
+    let mut swarm = with_voters(2, true);
+    halt_now(&mut swarm, &[Halt::Ended]);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(1).snapshot().finish == Some(Finish::Stay), |_, _| {}));
+    swarm.reboot(FIRST);
+    wait(&mut swarm, RECOVERY);
+    halt_now(&mut swarm, &[Halt::Ended, Halt::Closed]);
+    wait(&mut swarm, RECOVERY);
+    let finishes = [FIRST, 1].map(|it| swarm.peer(it).snapshot().finish);
+    assert_eq!(finishes, [Some(Finish::LeaveUnconfirmed), Some(Finish::Leave)]);
 }
