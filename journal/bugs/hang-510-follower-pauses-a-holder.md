@@ -14,7 +14,7 @@ The follower takes a state's room at each save. The holder waits ten minutes for
 
 ## What was tried
 
-A holder with under four states free gave up two older checkpoints for each new one, without waiting. That cured it on real peers. But a short shortage on such a disk then costs saved checkpoints again, and `a_holder_gives_up_older_checkpoints_for_its_own_next_ones_but_not_in_a_short_shortage` failed. So it was left out.
+A holder with under four states free gave up two older checkpoints for each new one, without waiting. That cured it on real peers. But a short shortage on such a disk then costs saved checkpoints again, so it was left out.
 
 It could instead do so only if the shortage has outlasted a checkpoint that it stored. That has not been tried. Until then, set `--history` so that the exports fit too.
 
