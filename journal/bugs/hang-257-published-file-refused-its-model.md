@@ -21,3 +21,8 @@ Plain renamings are read from the model's own conversions. For fused experts, `f
 ## Cost, and what is left
 
 While it joins, a trainer needs a few more copies of one layer's experts. A model that splits tensors, or fuses others than experts, is still refused, and only after `init`. The error and the guide say to begin from `save_weights`.
+
+## Attacks
+
+An independent test found that fused experts were still refused inside a module of the loop's own, as Lightning needs. That is mended (`test_a_module_of_the_loops_own_may_hold_a_model_with_fused_experts`).
+Some twenty families with experts trained and exported exactly, and Mixtral did so when compiled, checkpointed or with frozen experts. It also trained exactly on two ranks.

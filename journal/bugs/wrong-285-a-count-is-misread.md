@@ -32,3 +32,12 @@ A step is refused if no term has the scale that one had in the first such batch.
 
 It takes two unlike batches to show a count, so those before the refusal have counted by their rows. On a card the check is made in the steps that wait anyway, and in every 64th.
 A loop that multiplies its whole loss by a changing number must now give `weight`, since that cannot be told from a count. Terms under a root or in a ratio are not compared.
+
+## Attacks
+
+An independent test found that the fix refused mixup with any loss but a plain cross-entropy. A pair of terms whose scales keep their sum is now accepted (`test_mixup_may_have_any_loss`).
+Normalised weights went unnoticed behind `where`, `masked_fill` or a selection, and updates were 3 to 23% off. Those are now refused. [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) has the spellings that still hide a count.
+
+Some sound loops stay refused until they give `weight`: those with a term and a factor for each row, and those whose weights are normalised for each row, but are flattened, transposed or of a single row.
+
+Of some 580 transformers classes that could be built small, only two were refused. Both are for masked images, and had masks of changing size. Six peft methods and eight other set-ups were exact under the connectors, with accumulation.

@@ -24,3 +24,9 @@ It then goes by the passes that autograd shows. A step with fewer passes than ba
 A loop that adds several batches' losses before one `loss.backward()` is now refused, as it already was with `accelerator.backward`.
 
 A loop that makes several passes for each batch, and leaves a batch out without `skip()`, still has those rows counted. It draws two batches and then makes two passes, and so does a sound loop that fetches a step's batches first.
+
+## Attacks
+
+An independent test followed the error's advice in an accelerate loop that accumulates with its own `(loss / 3).backward()`. After a `skip()`, the rest of the step counted with a part of its gradient, and updates were 10 to 35% off, as in earlier releases.
+The connector cannot know such a loop's divisor, so it now leaves that step out, and warns. `test_spellings.py` has `test_a_step_that_skip_cuts_short_does_not_count_with_a_part_of_its_gradient`.
+If only the loop knows that it accumulates, a short step that comes before any full one still counts.

@@ -21,6 +21,9 @@ An edit through `.data` is noticed. See [the design](../batch-weights.md).
 | --- | --- | --- |
 | It clips in a hook, in one of several ranks, or beside `weight=` | A hook runs before the values are kept, ranks may add up their gradients, and `weight` hands in what the loop made | no |
 | Its mean is a product with normalised weights in compiled code, or it replays a graph from before the optimizer in a model with no `Embedding` | Autograd shows neither | no |
+| It clips what `autograd.grad` returned, clips before a further pass, or zeroes each batch's smallest values | Values are kept only after the last `backward()`, and a zero is taken for a mask. Updates were 17 to 79% off | no |
+| Its count keeps its dimensions, is in a `dot`, in weights that add up to another constant than 1, or in a cross-entropy times `mask.mean()`. Or it hides beside a term that is not linear | The scales that are compared leave these out. Updates were 6 to 16% off | no |
+| Its model is for CTC, with `ctc_loss_reduction="sum"`, which is transformers' default | Such a model is taken to average over rows, so the gradient is too large by the batch's size | no |
 | It undoes a small edit through an array or a `.data` from before the optimizer | Only a full comparison at every step would show it | no |
 | Its loss adds means over different counts | A batch has one weight, and an exact gradient would need a sum for each term | yes |
 

@@ -45,16 +45,21 @@ def fuse(inventory: Inventory, run: Run) -> tuple[Run, dict[str, list[fused.Piec
     if not run.is_published or revert is None:
         return run, {}
 
-    def take_apart(name: str, whole: torch.Tensor) -> dict[str, torch.Tensor]:
-        return {prefix + key: it for key, it in revert({name.removeprefix(prefix): whole}).items()}
+    def take_apart(outer: str, inner: str, whole: torch.Tensor) -> dict[str, torch.Tensor]:
+        return {outer + key: it for key, it in revert({inner: whole}).items()}
 
     listed, renamed = {it.name: it for it in run.tensors + run.fixed}, _published_names(inventory, run)
     found: dict[str, list[fused.Piece]] = {}
     for name, slot in inventory.slots.items():
+        is_whole = name in listed or name.removeprefix(prefix) in listed or name in renamed
         # Experts' matrices are stacked, so others need not be tried.
-        if slot.kind == "parameter" and slot.tensor.ndim == 3 and name not in listed and name not in renamed:
-            for piece in found.setdefault(name, fused.pieces(slot.tensor.shape, partial(take_apart, name), listed)):
-                listed[name] = replace(listed.pop(piece.tensor.name), name=name, shape=tuple(slot.tensor.shape))
+        if slot.kind == "parameter" and slot.tensor.ndim == 3 and not is_whole:
+            inner, shape = name.removeprefix(prefix), slot.tensor.shape
+            # The file lacks the prefix of a module of the loop's own.
+            for outer in dict.fromkeys([prefix, ""]):
+                for piece in fused.pieces(shape, partial(take_apart, outer, inner), listed):
+                    found.setdefault(theirs := outer + inner, []).append(piece)
+                    listed[theirs] = replace(listed.pop(piece.tensor.name), name=theirs, shape=tuple(shape))
     ordered = sorted(listed.values(), key=lambda it: it.offset)
     trained, fixed = (tuple(it for it in ordered if (it.group is None) == is_fixed) for is_fixed in (False, True))
     return replace(run, tensors=trained, fixed=fixed), found

@@ -18,6 +18,7 @@ MEAN, SUM = 1, 2
 _MOST_NODES = 16
 """How far before a reduction its values' origin is looked for."""
 _SELECTIONS = {"Index", "IndexSelect", "MaskedSelect"}
+_FILLS = {"Where", "MaskedFill", "NanToNum"}
 _PARTIAL_REDUCTIONS = {"Mean", "Sum", "Nansum", "LinalgVectorNorm", "Norm", "Var", "Std", "Amax", "Max"}
 _LOG_PROBABILITIES = {"NllLoss", "NllLoss2D", "LogSoftmax"}
 _LAYERS = {"Addmm", "Mm", "Bmm", "Convolution", "Embedding"}
@@ -315,7 +316,8 @@ def _constant_of(node: Any) -> str | None:
 def _read_products(term: Term, reduction: Any, origin: Origin) -> None:
     """A count may hide in what the values were multiplied by, as in `(errors * mask / mask.sum()).sum()`."""
     for node in () if term.may_be_weight else _first_inputs(reduction):
-        if not is_linear(node) or _operation(node) in ("Add", "Sub", "Rsub"):
+        leaves_out = _operation(node) in _SELECTIONS | _FILLS and len(_inputs(node)) == 1
+        if not (leaves_out or is_linear(node)) or _operation(node) in ("Add", "Sub", "Rsub"):
             return
         if (name := _constant_of(node)) is None or _is_packed(node, name):
             continue

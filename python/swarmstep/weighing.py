@@ -244,20 +244,22 @@ class Weigher:
 
     def _check_scales(self, kind: object, terms: Sequence[Term], step: Step) -> None:
         """A loss that is scaled otherwise than the first of its kind may have been divided by a count, in any way.
-        One term that has kept its scale shows that it has not, so the others' may follow a schedule."""
+        One term that has kept its scale shows that it has not, so the others' may follow a schedule. So does a pair
+        whose scales have kept their sum, as mixup's do."""
         if not step.may_wait or not terms or not all(it.is_linear for it in terms):
             return
         scales = [abs(_coefficient(it) * float(it.inner_scale)) / (float(step.loss_scale) or math.nan) for it in terms]
         finite = [it if math.isfinite(it) else 0.0 for it in scales]
         weights = [float(it.top_weight) for it in terms]
         self._normalises &= not any(map(math.isnan, weights))
-        for name, values in ("scales", finite), ("weights", weights if self._normalises else []):
+        pair = [sum(finite)] if len(terms) == 2 else []
+        for name, values in ("scales", finite + pair), ("weights", weights if self._normalises else []):
             if now := [it for it in values if it]:
                 pairs = itertools.product(self._scales.setdefault((name, kind), now), now)
                 if not any(are_equal(it, _precision(terms)) for it in pairs):
                     self.refuse("its loss is multiplied or divided by a number that changes from batch to batch")
         if len(terms) > 1 and all(finite):
-            self._check_that_scales_follow_a_schedule((kind, len(terms)), math.prod(finite))
+            self._check_that_scales_follow_a_schedule((kind, len(terms)), math.prod(pair or finite))
 
     def _check_that_scales_follow_a_schedule(self, kind: object, product: float) -> None:
         """A schedule seldom turns round. What goes up, down and up again is taken for a count."""

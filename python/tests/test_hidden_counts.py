@@ -94,6 +94,10 @@ REFUSED = {
     "divided first": backward(lambda errors, mask: (errors / mask.sum() * mask).sum()),
     "weights that add up to 1": backward(lambda errors, mask: (mask / mask.sum() * errors).sum()),
     "weights whose mean is 1": backward(lambda errors, mask: (errors * (mask / mask.mean())).mean()),
+    "and then no NaN": backward(lambda errors, mask: (errors * (mask / mask.mean())).where(~errors.isnan(), 0).mean()),
+    "divided and selected": backward(lambda errors, mask: (errors / mask.sum())[mask > 0].sum()),
+    "divided and filled": backward(lambda errors, mask: (errors / mask.sum()).masked_fill(mask == 0, 0).sum()),
+    "two terms": backward(lambda errors, mask: (errors.mean() + errors.sqrt().mean()) / mask.mean()),
     "fused": backward(FusedMean.apply),
     "detached": detached,
     "torch.func": by_func,
@@ -134,6 +138,16 @@ ACCEPTED = {
 @pytest.mark.parametrize("name", ACCEPTED)
 def test_a_loop_that_hides_no_count_is_not_refused(office, name):
     take_steps(office, ACCEPTED[name])
+
+
+@pytest.mark.filterwarnings("error:.*as under any accumulation")
+@pytest.mark.parametrize("shares", [(0.1, 0.4, 0.2, 0.3), (1, 0.4, 1, 0.3), (0.4, 1, 0.3, 1)])
+def test_mixup_may_have_any_loss(office, shares):
+    def differentiate(model, number):
+        errors, share = errors_and_mask(model, number)[0], shares[number]
+        (errors.mean() if share == 1 else share * errors.mean() + (1 - share) * errors.sqrt().mean()).backward()
+
+    take_steps(office, differentiate)
 
 
 def test_a_count_that_hides_in_one_of_several_terms_brings_a_warning(office):

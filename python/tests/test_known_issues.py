@@ -4,8 +4,8 @@ import pytest
 import torch
 import transformers
 from runs import KnownIssue
-from swarmstep import edits
-from test_tokens import INPUTS, LABELS, OwnCausal, batches, begin, bert, loss_of, replay
+from swarmstep import WeightError, edits
+from test_tokens import INPUTS, LABELS, SMALL, OwnCausal, batches, begin, bert, loss_of, replay
 
 pytestmark = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 60: it differs from one process")
 
@@ -60,3 +60,38 @@ def test_a_small_edit_through_an_array_from_before_the_optimizer_costs_its_batch
         array[0, 1] = before
     if not any("they are restored" in str(it.message) for it in recwarn):
         raise KnownIssue("the edit is not noticed")
+
+
+def expect_refusal(office, model, differentiate):
+    office.init(model, target_samples=64)
+    optimizer = office.first(model)
+    with pytest.raises(WeightError):
+        for number in range(1, 5):
+            differentiate(number)
+            optimizer.step(samples=4)
+        raise KnownIssue("it is not refused")
+
+
+def test_clipping_what_autograd_returns_is_refused(office):
+    def differentiate(number):
+        [gradient] = torch.autograd.grad(model(torch.full((4, 3), float(number))).mean(), model.weight)
+        model.weight.grad = gradient.clamp(-0.01, 0.01)
+
+    expect_refusal(office, model := torch.nn.Linear(3, 3), differentiate)
+
+
+def test_a_count_that_keeps_its_dimensions_is_refused(office):
+    def differentiate(number):
+        mask = (torch.arange(12) < number).view(4, 3).float()
+        (model(torch.ones(4, 3)) * mask / mask.sum((0, 1), keepdim=True)).sum().backward()
+
+    expect_refusal(office, model := torch.nn.Linear(3, 3), differentiate)
+
+
+def test_a_ctc_models_sum_over_rows_is_refused(office):
+    def differentiate(_):
+        model(torch.randn(4, 4000), labels=INPUTS[:4, :3]).loss.backward()
+
+    sizes = {"intermediate_size": 8, "conv_dim": [8] * 7, "num_conv_pos_embedding_groups": 2}
+    model = transformers.Wav2Vec2ForCTC(transformers.Wav2Vec2Config(**SMALL, **sizes, ctc_loss_reduction="sum"))
+    expect_refusal(office, model.eval(), differentiate)

@@ -146,3 +146,16 @@ def test_a_file_may_have_experts_that_transformers_fuses_as_it_loads(office):
     begin(office, load_file(folder / "model.safetensors"))
     assert_trains_and_exports(office, original, model := type(original).from_pretrained(folder))
     torch.testing.assert_close(model.state_dict(), original.state_dict(), atol=1e-7, rtol=1e-6)
+
+
+def test_a_module_of_the_loops_own_may_hold_a_model_with_fused_experts(office):
+    sizes = {"hidden_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2, "num_key_value_heads": 2}
+    original = transformers.MixtralForCausalLM(transformers.MixtralConfig(**sizes, intermediate_size=8, vocab_size=32))
+    original.save_pretrained(folder := office.folder / "hub")
+    begin(office, load_file(folder / "model.safetensors"))
+    optimizer = office.first(nn.ModuleDict({"model": (model := type(original).from_pretrained(folder))}))
+    for one in (original, model):
+        one(TOKENS, labels=TOKENS).loss.backward()
+    torch.optim.SGD(original.parameters(), lr=1.0).step()
+    optimizer.step(samples=4)
+    torch.testing.assert_close(model.state_dict(), original.state_dict(), atol=1e-6, rtol=1e-5)

@@ -123,6 +123,26 @@ def test_stated_batches_that_the_loop_has_given_their_shares_are_not_weighed_twi
     assert_matches(model, reference, swarm, entropy)
 
 
+@pytest.mark.parametrize("left_out", [0, 4])
+def test_a_step_that_skip_cuts_short_does_not_count_with_a_part_of_its_gradient(office, connected, recwarn, left_out):
+    model, reference, joining = connected
+    accelerator = Accelerator(cpu=True, gradient_accumulation_steps=3, **joining)
+    _, optimizer, loader = accelerator.prepare(model, torch.optim.AdamW(model.parameters()), DataLoader(range(ROWS), 2))
+    swarm = office.cleanup.enter_context(accelerator.swarm)
+    while swarm.epoch < 2:
+        for number, rows in enumerate(loader):
+            with accelerator.accumulate(model):
+                if number == left_out:
+                    swarm.skip()
+                    continue
+                (entropy(model, rows) / 3).backward()
+                optimizer.step()
+            if swarm.epoch >= 2:
+                break
+    assert_matches(model, reference, swarm, entropy)
+    assert any("cut short" in str(it.message) for it in recwarn)
+
+
 def test_a_trainers_own_loss_may_divide_by_the_accumulation(office, connected):
     class Dividing(Trainer):
         def compute_loss(self, model, inputs, **_):

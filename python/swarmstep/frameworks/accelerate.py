@@ -68,6 +68,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             swarm = self._joiner.join(objects[models[0]], self.num_processes)
             swarm.take_place_of(objects[optimizers[0]])
             swarm.is_mid_step = lambda: self.num_processes > 1 and not self.sync_gradients
+            swarm.full_step = self.gradient_accumulation_steps
             ours[optimizers[0]] = swarm
             ours[loaders[0]] = PreparedLoader(swarm, theirs, size, self.gradient_accumulation_steps, self._rows)
         return super().prepare(*ours, device_placement=device_placement)

@@ -1,5 +1,6 @@
 """An `Optimizer` for a loop that is a framework's, and so says nothing to `step()` of its batches or its loss."""
 
+import warnings
 import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -29,7 +30,9 @@ class DrivenOptimizer(Optimizer):
     """Whether other ranks are still accumulating, so that this one must not end the turn."""
     last_rate = 0.0
     """The first group's learning rate in the epoch that the last batch counted toward."""
-    _has_checkpoint = False
+    _has_checkpoint = _has_skipped = False
+    full_step = 1
+    """The most batches that a step has had, or that the framework was told to accumulate."""
 
     @property
     def epoch(self) -> int:
@@ -131,8 +134,19 @@ class DrivenOptimizer(Optimizer):
                 self._sampler.forget(lost)
                 batches -= lost
         loss = sum(losses) if losses else None
+        # A loop that calls `backward()` itself may have divided by more batches than are left.
+        is_cut_short = self._has_skipped and loss is None and 0 < batches < self.full_step
+        self._has_skipped, self.full_step = False, max(self.full_step, batches)
         self._forget_batches()
-        if batches or loss is not None:
+        if is_cut_short:
+            warnings.warn(
+                "a step that skip() has cut short is left out, since the loop calls backward() itself and its divisor "
+                "is not known: use accelerator.backward(loss) to have such steps count",
+                stacklevel=2,
+            )
+            self._clear_gradients()
+            super().skip(batches)
+        elif batches or loss is not None:
             super().step(loss=loss, batches=batches)
         return result
 
@@ -141,7 +155,7 @@ class DrivenOptimizer(Optimizer):
 
     def skip(self, batches: int | None = None) -> None:
         """Leaves out all batches since the last step."""
-        batches = max(self._given, batches or 0)
+        batches, self._has_skipped = max(self._given, batches or 0), True
         self._clear_gradients()
         self._forget_batches()
         if self._sampler is not None and self.is_mid_step():
