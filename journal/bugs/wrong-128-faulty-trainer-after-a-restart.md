@@ -31,3 +31,16 @@ In `crates/protocol/tests/hostile/outliers.rs`: `the_faulty_one_of_two_trainers_
 A check-in is about 40 bytes longer. A slow trainer encodes some sums that it never sends. If half of the trainers leave just as the others' gradients jump, one epoch takes ten seconds longer.
 
 A faulty machine still counts [while it trains alone](wrong-450-faults-that-look-sound.md).
+
+## Attacks
+
+An independent test found that the measured batches, or *probes*, could stop a sound run of one quick trainer and two slow ones. 07173f4d had neither case.
+
+- With one hard example in a hundred, two probes of two easy samples outvoted the quick trainer. Probes that are far under the reference now have no say until they cover 256 samples, and until then every missed batch is measured.
+  So a quick trainer that was always faulty [counts for that long](wrong-450-faults-that-look-sound.md). The test is `a_few_easy_samples_that_missed_their_epochs_outvote_nobody`.
+- When all gradients grew thirty times, the old probes kept the quick trainer out until the slow ones had the whole target. They now cut early once an epoch has taken ten seconds and four times the usual, which costs up to three uploads.
+  The test is `trainers_whose_batches_miss_their_epochs_soon_notice_that_all_gradients_have_jumped`.
+
+Small contributions that are in time [can still do the first](hang-500-easy-samples-outvote-a-quick-trainer.md), as they could before.
+
+What held: a quick faulty trainer among six counted in no epoch through 71 kills and 8 blackouts. Swarms of 3 and 50 went on when all gradients jumped, fell or became zero.

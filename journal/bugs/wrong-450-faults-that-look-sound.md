@@ -25,11 +25,12 @@ In `crates/protocol/tests/hostile/outliers.rs`: `gradients_that_stay_zero_or_tin
 
 A volunteer whose own data is that much easier than the others' is left out too: see [WRONG 451](wrong-451-own-data-looks-faulty.md).
 
-In each of these cases a sound run would send the very same messages, so no peer can tell. `a_fault_of_five_times_the_others_gradients_is_left_out` is expected to fail.
+In each of these cases a sound run would send the very same messages, so no peer can tell. `a_fault_of_five_times_the_others_gradients_is_left_out` and `and_do_so_with_their_first_few_samples` are expected to fail.
 
 | the fault that counts | the sound run that looks the same |
 | --- | --- |
 | The machine trains alone | Its data gives those gradients |
 | Its gradients are between a hundredth of the others' and ten times | Its own data is easier or harder |
 | They have been zero or tiny for under eight stretches | It has drawn only easy rows so far |
+| It was always faulty, and is so quick that the sound ones' batches all miss their epochs. They have computed under 256 samples each | They have drawn only easy rows so far |
 | It was the run's first trainer, and one sound one has joined | It is the newcomer that is faulty. The warning then names the wrong one of the two |

@@ -263,7 +263,7 @@ impl Training {
 
     fn may_probe(&self, cx: &Context) -> bool {
         let has_room = !cx.one_state || self.accumulators.is_empty();
-        has_room && !self.is_gathering() && self.own_norms.wants_probe(self.epoch)
+        has_room && !self.is_gathering() && self.own_norms.wants_probe(cx, self.epoch)
     }
 
     /// Ends an accumulator that can no longer count.
@@ -505,7 +505,7 @@ impl Training {
         // A top-up that nobody has asked for ends where this peer has the target by itself.
         let completes_target = cut < cx.charter.target && cut + accumulated >= cx.charter.target && !self.holds_back();
         let due = invited && in_reach && last_call && accumulated >= self.least_samples(cx)
-            || open && self.is_full(cx, self.epoch)
+            || open && (self.is_full(cx, self.epoch) || self.should_renew_norm(cx))
             || task.outlook == Outlook::Unknown && completes_target;
         let able = task.may_offer && !self.is_gathering() && self.offers.len() < MAX_CONTRIBUTIONS;
         // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
@@ -523,6 +523,17 @@ impl Training {
         let awaits_forecast = task.outlook == Outlook::Unknown && cx.since(self.forecast_at) < FORECAST_PATIENCE;
         let wanted = wanted && !(awaits_forecast && self.in_the_way(cx).is_some());
         self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
+    }
+
+    /// Whether to cut early, since the epoch is overdue and this peer's norm may be what keeps a quicker trainer out.
+    /// Each such cut is three times those before it, and half of its contributions are kept for the close.
+    fn should_renew_norm(&self, cx: &Context) -> bool {
+        let patience = OVERDUE_TIME.max(self.open_times.usual() * OVERDUE_PERIODS);
+        cx.charter.speaks_3002()
+            && self.own_norms.is_unsure()
+            && self.open_times.open_for(cx.now).is_some_and(|time| time > patience)
+            && 2 * self.offers.len() < MAX_CONTRIBUTIONS
+            && self.accumulated(self.epoch).0 >= 3 * self.cut_samples().0
     }
 
     /// The place of the next epoch's accumulator, if there is no room beside it for this epoch's.
@@ -601,7 +612,7 @@ impl Training {
         let Some(offer) = output.map(|chunks| Offer::new(sum, chunks, norm)) else { return };
         if !can_count(&offer.contribution, self.epoch, &self.bases) {
             if offer.is_finite() {
-                self.own_norms.on_measured(cx, self.epoch, norm, offer.contribution.samples());
+                self.own_norms.on_probed(cx, self.epoch, norm, offer.contribution.samples());
             }
             self.unsealed.give_up(&offer.contribution, DropReason::MissedEpoch, &mut self.batches_dropped);
         } else if is_aside || offer.contribution.epoch != self.epoch {

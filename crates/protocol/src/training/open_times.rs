@@ -28,6 +28,11 @@ impl OpenTimes {
         self.last.into_iter().flatten().min().unwrap_or_default()
     }
 
+    /// How long this epoch has been open, if it still is.
+    pub fn open_for(&self, now: Time) -> Option<Duration> {
+        Some(now - self.opened_at?)
+    }
+
     /// How long this epoch stays open if it is like the last, unless that is over.
     pub fn usual_close_in(&self, now: Time) -> Option<Duration> {
         self.usual().checked_sub(now - self.opened_at?).filter(|left| !left.is_zero())

@@ -135,6 +135,10 @@ impl RecentNorms {
         self.0.truncate(needed.count().max(2));
     }
 
+    pub fn has_few_samples(&self) -> bool {
+        self.0.iter().map(|&(_, samples)| samples).sum::<Samples>() < USUAL_SAMPLES
+    }
+
     pub fn last(&self) -> Option<Norm> {
         self.0.front().map(|&(norm, _)| norm)
     }

@@ -267,10 +267,60 @@ fn a_quick_faulty_trainer_closes_no_epoch_after_a_blackout() {
 
 #[test]
 fn trainers_whose_batches_all_miss_their_epochs_outvote_a_quick_one_that_was_always_faulty() {
-    let mut swarm = with_trainers(4, &[3000, 1, 3000, 3000]);
+    assert!(outvotes_a_quick_trainer(64));
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 450")]
+fn and_do_so_with_their_first_few_samples() {
+    assert!(outvotes_a_quick_trainer(1), "known issue WRONG 450: they may have drawn only easy rows");
+}
+
+/// Whether three slow trainers with batches of this size do that within 30 s.
+fn outvotes_a_quick_trainer(batch: u32) -> bool {
+    struct Slow(u32);
+    impl Trainer for Slow {
+        fn compute(&mut self, _: &Peer, _: Epoch, first_sample: u64) -> (Duration, Computed) {
+            (Duration::from_secs(3), Computed::consecutive(first_sample, self.0))
+        }
+    }
+    let mut swarm = Swarm::of(1, charter(), 4, |index| match index {
+        FAULTY => Box::new(Single(Duration::from_millis(1))),
+        _ => Box::new(Slow(batch)),
+    });
     swarm.measure = Some(|it| samples(it) * if it.contributor == id(FAULTY).key { FAULT } else { 1.0 });
     pass(&mut swarm, 30);
-    assert_eq!(epochs_with(&mut swarm, &[FAULTY], 3), 0);
+    epochs_with(&mut swarm, &[FAULTY], 3) == 0
+}
+
+/// Only the first peer computes enough samples to meet hard ones.
+fn length_with_easy_rows(contribution: &Contribution) -> f32 {
+    samples(contribution) * if contribution.contributor == id(0).key { 1.0 } else { 1e-3 }
+}
+
+#[test]
+fn a_few_easy_samples_that_missed_their_epochs_outvote_nobody() {
+    let mut swarm = with_trainers(3, &[5, 6000, 6000]);
+    swarm.measure = Some(length_with_easy_rows);
+    pass(&mut swarm, 30);
+    assert!(swarm.closes(5, Duration::from_secs(30)));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 500")]
+fn nor_do_a_few_that_were_in_time() {
+    let mut swarm = with_trainers(3, &[300, 6000, 6000]);
+    swarm.measure = Some(length_with_easy_rows);
+    assert!(swarm.closes(4, Duration::from_secs(150)), "known issue HANG 500: the quick trainer looks faulty");
+}
+
+#[test]
+fn trainers_whose_batches_miss_their_epochs_soon_notice_that_all_gradients_have_jumped() {
+    let mut swarm = with_trainers(3, &[20, 6000, 6000]);
+    swarm.measure = Some(samples);
+    pass(&mut swarm, 20);
+    swarm.measure = Some(|it| 30.0 * samples(it));
+    assert!(swarm.closes(5, Duration::from_secs(40)));
 }
 
 #[test]
