@@ -620,7 +620,8 @@ These came after the review. [The next one](#since-07173f4d) gives their verdict
 ## Since 07173f4d
 
 A model that wrote none of these changes read them, up to 56ca55be, and gave the verdicts. The review ran no test and
-tightened none. It refused four changes. The first table has those from just before 07173f4d.
+tightened none. It refused four changes, which have since been mended, as the last table says. The first table has the
+changes from just before 07173f4d.
 
 | change | why was the old test wrong? | is the new one as strict? | verdict |
 | --- | --- | --- | --- |
@@ -660,4 +661,21 @@ tightened none. It refused four changes. The first table has those from just bef
 | `models/keeping.rs` has a holder with room. `amend_late` repeats each command. The lab's summary names a known issue that excused a run | They were not | Yes: the old properties, planted faults and verdicts stay | Accepted |
 | `versions.rs` and `recipe.rs` expect format 7. `test_documents.py` leaves the two fixed scripts out. Planted fault 5 follows its code. More cases, arguments and moved tests elsewhere | The code changed | Yes | Accepted |
 
-Tests that were both added and changed after 07173f4d were not reviewed in full.
+Tests that were both added and changed between 07173f4d and 56ca55be were not reviewed in full.
+
+The same model then read the changes up to f8ebb4cd, and refused one in part.
+
+| change | why was the old test wrong? | is the new one as strict? | verdict |
+| --- | --- | --- | --- |
+| The 32 scripts and two rigs are back, for `make bugs`. WRONG 231's gives `--reached 1000` | The review refused their deletion | The others are as they were. Of them `make test` plays only HANG 130's | Accepted |
+| `open_bugs.py` plays a fixed bug's script once. It and `test_documents.py` take only the scripts whose bugs it names | The review refused the reruns | Yes. An open bug with no expected failure still fails `test_documents.py` | Accepted |
+| `test_spellings.py` demands the refusal of its three old losses | The review refused their deletion | The same model and losses. The refusal may take 20 epochs | Accepted, with that gap |
+| `test_updates.py` trains until a text of the full length has counted, and demands all 12 positions | The review refused it | As strict as at first. It times out if long texts are left out | Accepted |
+| `test_a_buffer_that_batches_overwrite_with_samples_is_refused` allows 60 batches, not 16 | The rule that refused "the last batch" at once also refused sound averages, and is gone | No, and that rule never applied to the other two kinds | **Looser, and refused for those two.** Give them 16 again |
+| `trainers_whose_batches_all_miss_their_epochs_outvote…` has slow batches of 64, not 1 | It demanded a rule by which a few easy samples could stop a sound run | No. The old case stays, as an expected failure of WRONG 450 | **Looser,** by that fix's cost. Accepted |
+| `a_peer_that_has_an_anchor_before_its_head…` tries every peer but the leader. Changed after it failed | At 3002 its one peer never lacked the head, so the set-up failed | The same seed and forgery. At least one peer must meet it, and none may follow it | Accepted |
+| LATE 3's expected failure plays versions 3000 to 3002. Changed after it stopped failing | The plays of 3002 do not show the bug | Stricter: the old plays are among them | Accepted |
+| `an_audit_refuses…` runs among the tests in real time. Changed after it starved | Its real swarm ran at the simulator's low priority | The same workload and limits, with more of the processor | Accepted |
+| `test_batches_that_were_drawn_ahead…` expects two of three batches back | It demanded the return of the batch at which a loop may have failed | Still exact, for the new rule | Accepted |
+| `test_shards_are_signed_only_if…` names an old index's tokenizer by a relative path, and has one more case | It missed a regression | All assertions stay. An absolute path is no longer tried | Accepted, with that gap |
+| `halt_now` takes a list. Two tests assert more, and `test_hidden_counts.py` has more cases | They were not | Yes | Accepted |
