@@ -86,3 +86,8 @@ None in formats or messages. A full peer may delete the last state on its disk, 
 If another program fills a holder's disk, the holder tells no epoch for up to ten minutes, and saving pauses if it is needed. Each restart begins those minutes anew. After them it gives up older checkpoints.
 A quota that does not show in the free space is found only by reaching it, and the holder cannot tell whose files did that. It then gives up older checkpoints at once, so set `--history` below it.
 A holder with room for under three states pauses at each checkpoint, and may have no journal between them.
+
+## A short shortage still cost checkpoints
+
+The test on a real small disk failed in 1 run of 30. Since HANG 435's fix the remembered room was a whole number of states, so one more update in the journal cost a checkpoint. Counting only the floor and the next as staying did not mend that: 5 of 70 failed.
+A holder now keeps as many states through a shortage as it had when that began, and none of 180 runs failed. No independent test has attacked that change.

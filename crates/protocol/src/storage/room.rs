@@ -34,6 +34,8 @@ pub(super) struct Room {
     present_bytes: Option<u64>,
     /// The same, with what other programs have taken only lately.
     lasting_bytes: Option<u64>,
+    /// While another program has room that was lately free: how many states this peer had as that began.
+    states_at_shortage: Option<u64>,
     /// The states that were deleted after the running listing began, and so are still in it.
     pub deleted: Vec<Hash>,
 }
@@ -72,6 +74,11 @@ impl Checkpoints {
         let highest = totals.iter().max().map(|total| (total - space.log_bytes).saturating_add(journal_bytes));
         self.room.present_bytes = Some(space.free_bytes.saturating_add(states * state_bytes + journal_bytes));
         self.room.lasting_bytes = highest.max(self.room.present_bytes);
+        let is_short = highest > self.room.present_bytes.map(|bytes| bytes.saturating_add(state_bytes / 4));
+        // Any more came after the room had begun to go, as to another peer. The half is for the logs' growth.
+        let earlier =
+            (highest.unwrap_or(0).saturating_sub(journal_bytes + spare_bytes) + state_bytes / 2) / state_bytes;
+        self.room.states_at_shortage = self.room.states_at_shortage.or(Some(states.min(earlier))).filter(|_| is_short);
     }
 
     /// How much a state takes on the disk.
@@ -107,7 +114,9 @@ impl Checkpoints {
         let Some(bytes) = self.room.lasting_bytes else { return usize::MAX };
         let states = bytes.saturating_sub(self.journal.bytes_after(cx, None)) / self.file_bytes(cx);
         let states = states.saturating_sub(staying as u64 + spare_states(cx));
-        usize::try_from(states).unwrap_or(usize::MAX)
+        // In a shortage an older one makes way only for the next, and not for journals or states that pile up meanwhile.
+        let before = self.room.states_at_shortage.map_or(0, |before| before.saturating_sub(staying.min(2) as u64));
+        usize::try_from(states.max(before)).unwrap_or(usize::MAX)
     }
 
     /// Whether so many more bytes would still leave the spare room.
