@@ -671,7 +671,7 @@ The same model then read the changes up to f8ebb4cd, and refused one in part.
 | `open_bugs.py` plays a fixed bug's script once. It and `test_documents.py` take only the scripts whose bugs it names | The review refused the reruns | Yes. An open bug with no expected failure still fails `test_documents.py` | Accepted |
 | `test_spellings.py` demands the refusal of its three old losses | The review refused their deletion | The same model and losses. The refusal may take 20 epochs | Accepted, with that gap |
 | `test_updates.py` trains until a text of the full length has counted, and demands all 12 positions | The review refused it | As strict as at first. It times out if long texts are left out | Accepted |
-| `test_a_buffer_that_batches_overwrite_with_samples_is_refused` allows 60 batches, not 16 | The rule that refused "the last batch" at once also refused sound averages, and is gone | No, and that rule never applied to the other two kinds | **Looser, and refused for those two.** Give them 16 again |
+| `test_a_buffer_that_batches_overwrite_with_samples_is_refused` allows 60 batches, not 16 | The rule that refused "the last batch" at once also refused sound averages, and is gone | No, and that rule never applied to the other two kinds | **Looser, and refused for those two.** They have 16 again |
 | `trainers_whose_batches_all_miss_their_epochs_outvote…` has slow batches of 64, not 1 | It demanded a rule by which a few easy samples could stop a sound run | No. The old case stays, as an expected failure of WRONG 450 | **Looser,** by that fix's cost. Accepted |
 | `a_peer_that_has_an_anchor_before_its_head…` tries every peer but the leader. Changed after it failed | At 3002 its one peer never lacked the head, so the set-up failed | The same seed and forgery. At least one peer must meet it, and none may follow it | Accepted |
 | LATE 3's expected failure plays versions 3000 to 3002. Changed after it stopped failing | The plays of 3002 do not show the bug | Stricter: the old plays are among them | Accepted |

@@ -195,11 +195,14 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 451](wrong-451-own-data-looks-faulty.md) | a volunteer whose own data gives far larger gradients is left out | **open** |
 | [WRONG 480](wrong-480-amend-takes-itself-back.md) | an `amend` that is run twice takes itself back | fixed |
 | [WRONG 481](wrong-481-failed-order-is-taken-for-delivered.md) | an order that failed before its delivery is taken for delivered | fixed |
-| [WRONG 484](wrong-484-rollback-raises-a-held-rate.md) | a rollback changes the rate at which a cool-down was called off | fixed |
+| [WRONG 484](wrong-484-rollback-raises-a-held-rate.md) | a rollback changes the rate at which a cool-down was called off | **narrowed** |
 | [WRONG 485](wrong-485-rollback-loses-a-final-rate.md) | a rollback into the warm-up loses a cool-down's final rate | fixed |
 | [WRONG 486](wrong-486-close-leaves-a-restarted-peer-waiting.md) | `amend --close` says that a restarted peer will leave, and it waits for ever | fixed |
 | [WRONG 487](wrong-487-follow-skips-the-optimizers-state.md) | `export --follow --optimizer` takes a file without the optimizer's state for its own | fixed |
 | [WRONG 488](wrong-488-listing-ends-the-run.md) | `amend` with no change delivers an end that was never pasted | fixed |
+| [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md) | a busy loop that is cut off is told of an end that has been taken back | **open** |
+| [WRONG 521](wrong-521-export-trusts-a-voter-in-doubt.md) | `export` trusts a voter that is in doubt | **open** |
+| [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md) | a forced order puts in force an amendment that was never pasted | **open** |
 
 ## Security holes
 
@@ -325,6 +328,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 435](hang-435-peers-that-share-a-disk-wait.md) | peers that have filled one disk wait for each other | fixed |
 | [HANG 436](hang-436-update-takes-the-checkpoints-room.md) | an update takes the room of the checkpoint that is being written | fixed |
 | [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |
+| [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
+| [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | **open** |
+| [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | **open** |
 
 ## Other broken promises
 

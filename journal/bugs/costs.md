@@ -59,5 +59,6 @@ refused untouched. Export its model with the old version, and begin a new run fr
 | 140000000..140002000 | | 3841ce3 | 3, all against promise 4 ([the seeds](../fuzzing.md)) |
 | 150000000..150001500 | the last 500 with all five kinds | 18c0948 | 0 |
 | 160000000..160004000 | in runs of 500, every third with all five kinds | 2d15504 | 3, all against promise 4, and [not traced](late-54-three-untraced-waits.md) |
+| 220000000..220001000 | | 55367f7 | 0 |
 
 Many seeds pass only by an excuse that names an open bug ([CHECK 2](check-02-silent-excuses.md)): WRONG 6 excused 350 of the 5,000, and HANG 4 115.

@@ -94,3 +94,5 @@ It was left out because, on top of LATE 13's fix, `a_swarm_whose_only_owners_hav
 and lets a hostile leader stop the anchors for good, by having a head anchored that no scattered voter has kept.
 
 That trial also showed an older hang, [HANG 33](hang-33-voters-drawn-to-a-branch-without-witnesses.md).
+
+There has been no time to try the other fix, by which a voter steps only to a seal that a quorum has.

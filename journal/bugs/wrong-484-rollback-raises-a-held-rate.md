@@ -1,6 +1,6 @@
 # WRONG 484: a rollback changes the rate at which a cool-down was called off
 
-**Fixed.** `amend --decay none` signs that rate too.
+**Narrowed.** `amend --decay none` signs that rate too.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ After a cool-down, `--decay none` also signs and shows the peak and the warm-up 
 ## What is left
 
 What 07173f4d has signed keeps its meaning, so give such a run `--lr` before a rollback. A cool-down that was only changed begins again from the checkpoint's rate, as the guide says.
-If `--lr` has followed it, a final rate above 0 is then scaled from that rate too. Name `--final-lr` with it to fix the value.
+If `--lr` has followed it, a final rate above 0 is then scaled from that rate too. Name `--final-lr` with it to fix the value. [That script](../../outside/bugs/open/wrong_484_rollback_changes_a_scaled_final_rate.py) is expected to fail.
 
 ## Attacks
 

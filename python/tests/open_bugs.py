@@ -11,6 +11,8 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
+    "wrong-484": "the final rate was",
+    "wrong-541": "after the recovery have the rates",
     "wrong-521": "the newest saved checkpoint",
     "wrong-390": "consent was asked for",
     "hole-100": "Ada's machines by themselves",

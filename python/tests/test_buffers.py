@@ -611,7 +611,7 @@ def write_and_step(office, first, write, batches, **keys):
 @pytest.mark.parametrize("kind", OVERWRITTEN)
 def test_a_buffer_that_batches_overwrite_with_samples_is_refused(office, kind):
     with pytest.raises(swarmstep.ModelMismatchError, match=r"overwrite the buffer kept.*`unshared_buffers`"):
-        write_and_step(office, *OVERWRITTEN[kind], batches=60)
+        write_and_step(office, *OVERWRITTEN[kind], batches=60 if kind == "the last batch" else 16)
 
 
 def test_and_is_averaged_if_the_organiser_lists_it(office):
