@@ -331,6 +331,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
 | [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | **open** |
 | [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | **open** |
+| [HANG 670](hang-670-fitful-trainers-skip-epochs.md) | trainers of an uneven pace stalled for 40 s, and the epoch was skipped | fixed |
 
 ## Other broken promises
 
@@ -393,6 +394,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 304](late-304-abort-drops-work-ahead.md) | beside a large state, an aborted round drops the gradients for the next epoch | fixed |
 | [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | fixed |
 | [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | **open** |
+| [LATE 671](late-671-batches-beyond-the-target.md) | a trainer that had done the whole epoch was handed more batches, which were dropped | fixed |
 
 ## The checks themselves
 

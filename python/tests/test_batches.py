@@ -42,6 +42,16 @@ def test_an_optimizer_drops_only_the_batch_that_is_not_a_number_and_says_so(offi
     wait_until(lambda: optimizer.status()["batches_dropped"] == 1)
 
 
+@pytest.mark.parametrize("stalled", [2, 9, 17])
+def test_a_lone_trainer_that_stalls_once_is_asked_for_no_more_than_the_target(office, stalled):
+    office.init(100, target_samples=19)
+    peer = office.first()
+    for number in range(19):
+        time.sleep(0.4 * (number == stalled))
+        peer.step(np.ones(100, np.float32), 1)
+    assert (peer.epoch, peer.seals()[-1].samples) == (1, 19)
+
+
 ROWS, EPOCHS = 20_000, 3
 
 

@@ -143,3 +143,12 @@ fn beside_a_large_state_what_was_computed_ahead_outlasts_an_aborted_round_and_it
         assert_eq!(rig.training.offers().len(), 1, "{outlook:?}");
     }
 }
+
+#[test]
+fn a_peer_that_has_cut_the_whole_target_tops_up_only_once_the_forecast_can_know_that() {
+    let top_up = Outlook::Due { within: Duration::ZERO.into(), top_up: Some(Samples(TARGET)) };
+    let mut rig = with_one_offer();
+    assert_eq!(rig.train(top_up, 1), 0);
+    rig.cx.now = rig.cx.now + Duration::from_secs(1);
+    assert_eq!(rig.train(top_up, 1), 1);
+}

@@ -24,7 +24,7 @@ use self::fingerprints::{Fingerprints, Ids};
 use self::formats::is_in_reach;
 use self::open_times::OpenTimes;
 use self::own_norms::OwnNorms;
-use self::quota::{Shares, limit, quota};
+use self::quota::{FORECAST_ERROR, Shares, last_top_up, limit, quota};
 use crate::runtime::context::Context;
 use crate::types::chain::Chain;
 use crate::types::charter::{Charter, Staleness};
@@ -154,6 +154,8 @@ pub(crate) struct Training {
     /// How many spans its last batch had, of those that had any.
     batch_spans: usize,
     shares: Shares,
+    /// The [`last_top_up`] by the latest request for one.
+    last_top_up: Samples,
     pub open_times: OpenTimes,
     /// When it last had a forecast, or turned to a new epoch.
     forecast_at: Time,
@@ -169,6 +171,7 @@ pub(crate) struct Training {
     ahead: Vec<Offer>,
     pub own_norms: OwnNorms,
     cut_at: Time,
+    offered_at: Time,
     offers: Vec<Offer>,
     /// That of the offers. Two branches can be at one epoch and one state, and have different amendments.
     codec: Codec,
@@ -194,6 +197,7 @@ impl Training {
             fruitless: Duration::ZERO,
             batch_spans: 0,
             shares: Shares::default(),
+            last_top_up: Samples(0),
             open_times: OpenTimes::default(),
             forecast_at: cx.now,
             accumulators: Vec::new(),
@@ -204,6 +208,7 @@ impl Training {
             ahead: Vec::new(),
             own_norms: OwnNorms::default(),
             cut_at: cx.now,
+            offered_at: cx.now,
             offers: Vec::new(),
             codec: cx.charter.codec,
             unsound_batches: None,
@@ -424,12 +429,13 @@ impl Training {
     /// out short of the target. So the later half are each as large as the mean of those before.
     fn least_samples(&self, cx: &Context) -> Samples {
         let (count, cut) = (self.offers.len(), self.offers.iter().map(|offer| offer.contribution.samples()));
+        let least = if count + 1 == MAX_CONTRIBUTIONS { self.last_top_up } else { Samples(0) };
         if self.holds_back() {
             cx.charter.target
         } else if cx.charter.rows.is_some() && 2 * count >= MAX_CONTRIBUTIONS {
-            Samples(cut.sum::<Samples>().0 / count as u64)
+            least.max(Samples(cut.sum::<Samples>().0 / count as u64))
         } else {
-            Samples(0)
+            least
         }
     }
 
@@ -487,6 +493,10 @@ impl Training {
                 }
             }
         }
+        if let Outlook::Due { top_up: Some(lacking), .. } = task.outlook {
+            let part = self.cut_samples().max(self.shares.dealt);
+            self.last_top_up = last_top_up(cx.charter.target, task.seats, part, lacking);
+        }
         let has_cut = self.has_cut();
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
@@ -495,18 +505,18 @@ impl Training {
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
-                (!has_cut || top_up.is_some(), in_reach, is_out_of_time || self.has_quota(cx, task, self.epoch))
+                let tops_up = top_up.is_some() && !self.is_ahead_of_the_forecast(cx);
+                (!has_cut || tops_up, in_reach, is_out_of_time || self.has_quota(cx, task, self.epoch))
             }
             Outlook::Closing | Outlook::Drafted => (false, false, false),
         };
         let accumulated = self.accumulated(self.epoch);
         let open = matches!(task.outlook, Outlook::Unknown | Outlook::Due { .. });
         let cut = self.cut_samples();
-        // A top-up that nobody has asked for ends where this peer has the target by itself.
+        // A top-up ends where this peer has the target by itself.
         let completes_target = cut < cx.charter.target && cut + accumulated >= cx.charter.target && !self.holds_back();
         let due = invited && in_reach && last_call && accumulated >= self.least_samples(cx)
-            || open && (self.is_full(cx, self.epoch) || self.should_renew_norm(cx))
-            || task.outlook == Outlook::Unknown && completes_target;
+            || open && (completes_target || self.is_full(cx, self.epoch) || self.should_renew_norm(cx));
         let able = task.may_offer && !self.is_gathering() && self.offers.len() < MAX_CONTRIBUTIONS;
         // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
         let cuts = due && able && task.backlog < CUT_AHEAD && accumulated > Samples(0);
@@ -523,6 +533,16 @@ impl Training {
         let awaits_forecast = task.outlook == Outlook::Unknown && cx.since(self.forecast_at) < FORECAST_PATIENCE;
         let wanted = wanted && !(awaits_forecast && self.in_the_way(cx).is_some());
         self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
+    }
+
+    /// Whether it has cut the whole target by itself, and so lately that a request for a top-up may not know of it.
+    fn is_ahead_of_the_forecast(&self, cx: &mut Context) -> bool {
+        let known_at = self.offered_at + FORECAST_ERROR;
+        let has_target = self.cut_samples() >= cx.charter.target;
+        if has_target && cx.now < known_at {
+            cx.wake_by(known_at);
+        }
+        has_target && (self.gathering.is_some() || cx.now < known_at)
     }
 
     /// Whether to cut early, since the epoch is overdue and this peer's norm may be what keeps a quicker trainer out.
@@ -641,6 +661,7 @@ impl Training {
         }
         self.own_norms.on_measured(cx, self.epoch, offer.norm, contribution.samples());
         self.unsealed.on_offered(contribution);
+        self.offered_at = cx.now;
         self.offers.push(offer);
     }
 }

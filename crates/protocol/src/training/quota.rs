@@ -11,7 +11,7 @@ use crate::types::progress::{Outlook, Pace};
 use crate::types::time::{Millis, ms};
 
 /// A forecast can be this late. A trainer that does much of an epoch in that time cannot be stopped by it.
-const FORECAST_ERROR: Duration = ms(700);
+pub(crate) const FORECAST_ERROR: Duration = ms(700);
 /// The shares add up to a little over what is wanted, so that noise in the paces seldom costs a top-up.
 const SHARES_TOTAL: f64 = 1.05;
 
@@ -77,6 +77,15 @@ pub(crate) fn quota(
         _ => share,
     };
     Some(limit(target, wanted))
+}
+
+/// The fewest samples in the last contribution of a peer that does this `part` of an epoch which is `lacking` so many.
+///
+/// Top-ups are cut when the forecast says, so a trainer that is behind it cuts too few. If all used their last
+/// contributions so, the epoch could not close. No peer of a large swarm is made to fill the whole gap by itself.
+pub(crate) fn last_top_up(target: Samples, peers: usize, part: Samples, lacking: Samples) -> Samples {
+    let part = part.max(share(target, 1.0, peers as f64));
+    lacking.min(part + part)
 }
 
 /// One input of a sum, as [`trim`] sees it.

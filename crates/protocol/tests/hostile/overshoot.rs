@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Computed, Epoch, Peer, Samples, Seal, Staleness};
 
@@ -58,6 +60,34 @@ fn epochs_stay_near_the_target_while_a_trainer_freezes_and_after_it_wakes() {
         assert!(swarm.closes(100, PATIENCE));
         assert_near_the_target(&swarm, 5, &format!("peer {frozen} froze"));
     }
+}
+
+/// Takes 3 ms for most batches, and waits half a second for its loader before one in ten.
+struct Fitful(ChaCha12Rng);
+
+impl Trainer for Fitful {
+    fn compute(&mut self, _: &Peer, _: Epoch, first_sample: u64) -> (Duration, Computed) {
+        let period_ms = if self.0.random_ratio(1, 10) { 500 } else { 3 };
+        (Duration::from_millis(period_ms), Computed::consecutive(first_sample, BATCH))
+    }
+}
+
+#[test]
+fn trainers_of_a_fitful_pace_do_not_run_out_of_contributions() {
+    let mut skipped = Vec::new();
+    for (trainers, peers) in [(1, 1), (1, 3), (2, 2), (3, 3), (1, 12), (2, 12)] {
+        for staleness in [Staleness::Zero, Staleness::One] {
+            let charter = Charter { target: Samples(80), staleness, ..charter() };
+            let mut swarm = Swarm::of(1, charter, peers, |index| match index < trainers {
+                true => Box::new(Fitful(ChaCha12Rng::seed_from_u64(index as u64))),
+                false => Box::new(Quick(36_000_000)),
+            });
+            assert!(swarm.closes(100, 100 * PATIENCE));
+            let count = swarm.seals.values().filter(|seal| seal.epoch > Epoch(0) && seal.update.is_none()).count();
+            skipped.extend((count > 0).then_some((trainers, peers, staleness, count)));
+        }
+    }
+    assert_eq!(skipped, []);
 }
 
 #[test]
