@@ -512,8 +512,11 @@ fn voters_that_have_taken_one_anothers_state_stay_away_from_a_longer_branch_that
 #[test]
 fn voters_anchor_again_after_a_short_cut_in_which_a_peer_without_a_vote_got_furthest() {
     for (seed, cut_ms) in [(31, 21_300), (80, 12_000), (103, 18_900)] {
-        let swarm = cut_beside_a_fast_peer_without_a_vote(seed, ms(cut_ms));
-        assert!(anchors_again_within_a_minute(swarm), "seed {seed}");
+        for is_reset in [false, true] {
+            let (mut swarm, letters) = cut_and_keep_letters(seed, ms(cut_ms));
+            heal(&mut swarm, letters, is_reset);
+            assert!(anchors_again_within_a_minute(swarm), "seed {seed}, reset: {is_reset}");
+        }
     }
 }
 
