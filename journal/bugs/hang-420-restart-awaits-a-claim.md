@@ -14,6 +14,7 @@ The only voter, or the steward of two, has the same disk and gets the same messa
 ## Tests
 
 `five_friends_save_though_the_peer_that_stays_on_reboots_each_night`, in `crates/lab/tests/nights.rs`, is expected to fail.
+On real peers, the cases `one-peer` and `two-peers` of `make outside` fail by it.
 
 ## What is left
 
