@@ -18,10 +18,13 @@ from torch.nn import functional
 
 from . import means, passes
 from .means import Call, Kind, Origin, Term
+from .products import Factor, Products
 
 _NO_CALL = -1
 _MOST_JOINS = 4
 """How many operations may lie between a stack of losses and its reduction."""
+_MOST_PRODUCTS = 16
+"""How far before a reduction its values' factors are looked for."""
 _DIVISIONS = (operator.truediv, operator.itruediv, torch.div, torch.divide, torch.true_divide, "div", "div_", "divide")
 _CROSS_ENTROPIES = (functional.cross_entropy, functional.nll_loss)
 
@@ -60,7 +63,7 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
             keys = dict.fromkeys(_losses_in(node), node.args[3][0]) | keys
             for later in nodes[nodes.index(node) + 1 :]:
                 later.replace_input_with(node.args[0], node)
-    notes: dict[tuple[fx.Node, bool | None], tuple[Term, Any, int]] = {}
+    notes: dict[tuple[fx.Node, bool | None], tuple[Term, Any, int, fx.Node]] = {}
     for node in nodes:
         found = list(_terms(node, keys)) if _is_loss(node) else []
         if any(map(_is_fused, [node, *node.all_input_nodes])) and getattr(_example(node), "ndim", None) == 0:
@@ -74,8 +77,8 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
                 if origin := _annotate(inner, keys.get(node, outer_key), is_divided=result is not None):
                     found += _divided_sums(cast(fx.Node, result), origin, keys)
         for place, is_for_calls, term, sources in found:
-            notes.setdefault((place, is_for_calls), (term, sources, keys.get(place, outer_key)))
-    for (place, is_for_calls), (term, sources, key) in notes.items():
+            notes.setdefault((place, is_for_calls), (term, sources, keys.get(place, outer_key), node))
+    for (place, is_for_calls), (term, sources, key, reduction) in notes.items():
         # Whether the whole graph lies inside a call is known only when it runs.
         flags = [
             is_for_calls is not False,
@@ -83,18 +86,48 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
             term.counts_labels,
             term.is_staged,
             term.sums_labels,
+            term.sums_rows,
             _is_only_scaled(place),
             nodes.index(sources["input"]) if _shares_its_scores(term, sources) else -1,
         ]
         users = list(place.users)
         with module.graph.inserting_after(place):
-            noted = module.graph.call_function(_watch, (place, term.kind.value, [key, *map(int, flags)], sources))
+            numbers, factors = [key, *map(int, flags)], (_factors(reduction), _may_be_of_soft_labels(reduction))
+            noted = module.graph.call_function(_watch, (place, term.kind.value, numbers, sources, factors))
         noted.meta = dict(place.meta)
         for user in users:
             user.replace_input_with(place, noted)
     if notes:
         module.recompile()
     return left
+
+
+def _factors(reduction: fx.Node) -> list[tuple[Any, bool]]:
+    """The tensors that its values were multiplied by, each with whether it divides."""
+    if not _is_loss(reduction) or _is_changed(reduction):
+        return []
+    products = list(means.products_before(_example(reduction).grad_fn))
+    # A function such as `einsum` has its product inside.
+    is_product = bool(products) and means.reduction_of(_example(reduction).grad_fn) is None
+    factors, node = [], reduction
+    for _ in range(_MOST_PRODUCTS):
+        constants = [it for it in node.all_input_nodes if isinstance(_example(it), Tensor) and not _has_gradient(it)]
+        is_found = _example(node).grad_fn in products and not _is_changed(node)
+        if len(constants) == 1 and (is_found or (is_product and node is reduction)):
+            factors.append((constants[0], node.target in _DIVISIONS))
+        if (before := next(filter(_has_gradient, node.all_input_nodes), None)) is None:
+            break
+        node = before
+    return factors
+
+
+def _may_be_of_soft_labels(reduction: fx.Node) -> bool:
+    return _is_loss(reduction) and Origin.of(_example(reduction).grad_fn, ()).are_log_probabilities
+
+
+def _is_changed(node: fx.Node) -> bool:
+    """Whether later code may have changed its result in place."""
+    return any(_example(it) is _example(node) for it in node.graph.nodes if it is not node)
 
 
 def _is_only_scaled(loss: fx.Node) -> bool:
@@ -118,10 +151,10 @@ def _terms(node: fx.Node, keys: dict[fx.Node, int]) -> Iterator[_Note]:
     if all(map(_holds_losses, values)):
         return
     last = reduction = _example(node).grad_fn
-    # Some functions, such as `kl_div`, divide a sum by themselves. Later code may have changed the result in place.
-    is_changed = any(_example(it) is _example(node) for it in node.graph.nodes if it is not node)
+    # Some functions, such as `kl_div`, divide a sum by themselves.
     while reduction.name().startswith(("DivB", "NegB", "ToCopy", "MulB", "AddB", "SubB")):
         reduction = reduction.next_functions[0][0]
+    is_changed = _is_changed(node)
     origin, how = Origin.of(reduction, _example(values[0]).shape), means.reduction_of(reduction)
     given = _arguments(node) if node.target in (*_CROSS_ENTROPIES, functional.kl_div) else {}
     if node.target in _CROSS_ENTROPIES and given["reduction"] == "mean":
@@ -203,7 +236,7 @@ def _divisions_of(node: fx.Node) -> Iterator[fx.Node]:
         node = user
 
 
-def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any) -> Tensor:
+def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any, inner: Any) -> Tensor:
     """Runs as a part of the graph."""
     count, classes, places = 1, 0, 0
     if isinstance(sources, list):
@@ -219,8 +252,10 @@ def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any) -> Tensor:
         else:
             places = scores.shape[0] if scores.ndim == 2 and weight is None else 0
             count = is_used.sum() if weight is None else (weight[target.long() * is_used] * is_used).sum()
-    counted = loss.new_ones((), dtype=torch.float32) * count
-    watched: Tensor = _watched(loss, counted.detach(), kind, [*numbers, classes, places])
+    products = Products.of([Factor(*it) for it in inner[0]], may_be_soft_labels=inner[1])
+    singles = torch.stack([loss.new_ones((), dtype=torch.float32) * it for it in (count, *products[:-1])])
+    counted, lengths = torch.cat([singles, *products.sums]), [it.shape[0] for it in (singles, *products.sums)]
+    watched: Tensor = _watched(loss, counted.detach(), kind, [*numbers, classes, places, *lengths])
     return watched
 
 
@@ -235,9 +270,10 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
         module, declared = what.removeprefix("call "), count.clone() if is_declared else None
         one.compiled_calls[key] = Call(module, rows, bool(has_tokens), bool(has_items), declared, uses)
         return coefficient.clone()
-    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, is_linear, scores, classes, places = (
-        numbers
-    )
+    key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, sums_rows, *rest = numbers
+    is_linear, scores, classes, places, *lengths = rest
+    singles, *sums = torch.split(count.clone(), lengths)
+    count, *products = singles.unbind()
     call, kind = one.compiled_calls.get(key) or one.enclosing_call(), Kind(what)
     if holds_in_call if call else holds_in_loop:
         term = means.hidden(call) if kind == Kind.HIDDEN else Term(kind, call)
@@ -245,9 +281,10 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
             term = Term(kind, call, [count.clone()], bool(counts_labels), bool(is_staged), classes)
         term.coefficient, term.is_linear = coefficient.sum(), bool(is_linear)
         term.sums_labels = bool(sums_labels or (call and call.has_tokens))
+        term.sums_rows, term.products, term.places = bool(sums_rows), Products._make([*products, sums]), places
         if places and scores >= 0:
             node: Any = torch._C._current_autograd_node()
-            term.scores, term.places = (node._sequence_nr(), scores), places
+            term.scores = node._sequence_nr(), scores
         one.reveal([term])
     return coefficient.clone()
 

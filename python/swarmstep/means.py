@@ -10,6 +10,8 @@ from typing import Any, NamedTuple, cast
 import torch
 from torch import Tensor
 
+from .products import Factor, Products
+
 Count = Tensor | float
 """A tensor may lie on a card, so reading it may wait."""
 
@@ -37,6 +39,16 @@ _LINEAR = {
     "Squeeze",
     "Unsqueeze",
 }
+_RESHAPES = {"Permute", "Transpose", "T", "UnsafeView", "ReshapeAlias"}
+_OPERANDS = {
+    "Mul": ("self", "other"),
+    "Div": (None, "other"),
+    "Dot": ("self", "tensor"),
+    "Mv": ("self", "vec"),
+    "Mm": ("self", "mat2"),
+    "Bmm": ("self", "mat2"),
+}
+"""What products call their saved operands, where they are linear in the other."""
 _IDENTITIES = ("_DDPSinkBackward", "BackwardHookFunctionBackward")
 
 
@@ -100,10 +112,10 @@ class Term:
     is_linear: bool = True
     """Whether it is only added and scaled. Under a root, in a ratio or times a parameter, its coefficient says nothing
     of a count."""
-    inner_scale: Count = 1.0
-    """The single numbers that its values were multiplied by just before they were reduced."""
-    top_weight: Count = 0.0
-    """If they were multiplied by many weights, what `_top_weight` makes of those."""
+    products: Products = field(default_factory=Products)
+    """What its values were multiplied by just before they were reduced."""
+    sums_rows: bool = False
+    """Whether it is a sum of losses that are each a whole row's, as CTC's are."""
 
     @property
     def count(self) -> Count:
@@ -125,6 +137,7 @@ class Origin(NamedTuple):
     """Whether they have been reduced along some dimension."""
     row_stage: Any
     """The node that has reduced their first dimension, if one has."""
+    are_of_rows: bool = False
 
     @classmethod
     def of(cls, reduction: Any, shape: Sequence[int]) -> "Origin":
@@ -139,6 +152,7 @@ class Origin(NamedTuple):
             bool(names & _SELECTIONS),
             bool(stages),
             next(filter(_reduces_first_dimension, reversed(stages)), None),
+            any("CtcLoss" in it for it in names),
         )
 
     def mean(self, call: Call | None, size: Count | None) -> Term:
@@ -148,7 +162,8 @@ class Origin(NamedTuple):
         return Term(Kind.MEAN, call, [size], self.are_selected and self.are_log_probabilities, is_staged)
 
     def total(self, call: Call | None) -> Term:
-        return Term(Kind.SUM, call, sums_labels=self.are_log_probabilities or bool(call and call.has_tokens))
+        sums_labels = self.are_log_probabilities or bool(call and call.has_tokens)
+        return Term(Kind.SUM, call, sums_labels=sums_labels, sums_rows=self.are_of_rows)
 
     def divided_sum(self, call: Call | None, divisors: list[Count | None], dtype: torch.dtype | None) -> Term:
         """`dtype` is the divisor's, if that is a tensor."""
@@ -160,6 +175,7 @@ class Origin(NamedTuple):
             counts_labels,
             self.row_stage is not None,
             sums_labels=self.are_log_probabilities,
+            sums_rows=self.are_of_rows,
         )
 
 
@@ -169,6 +185,8 @@ def hidden(call: Call | None) -> Term:
 
 def reduction_of(node: Any) -> int | None:
     """`MEAN` or `SUM`, if the node is either."""
+    if _operation(node) == "Dot" and _constant_of(node):
+        return SUM
     return {"Mean": MEAN, "Sum": SUM, "Nansum": SUM}.get(_operation(node), getattr(node, "_saved_reduction", None))
 
 
@@ -240,8 +258,9 @@ class Reader:
         origin = Origin.of(node, shape)
         if _operation(node).startswith("NllLoss") and reduction == MEAN:
             term = self._add(self._cross_entropy(node, call, classes=shape[len(shape) > 1]), node)
+            term.places = math.prod(shape) // (term.classes or 1)
             if term.kind == Kind.CROSS_ENTROPY and len(shape) == 2 and node._saved_weight is None:
-                term.scores, term.places = _scores_of(node), shape[0]
+                term.scores = _scores_of(node)
         elif origin.is_parameter:
             self._add(Term(Kind.PENALTY, call), node)
         elif reduction == MEAN:
@@ -254,7 +273,7 @@ class Reader:
         elif reduction == SUM:
             _read_products(self._add(origin.total(call), node), node, origin)
         else:
-            self._add(Term(Kind.OTHER, call), node)
+            _read_products(self._add(Term(Kind.OTHER, call), node), node, origin)
 
     def _divided_sum(self, origin: Origin, on_the_way: _Divisions) -> tuple[Term, Any]:
         """The term, and the division at which it ends.
@@ -308,39 +327,32 @@ def is_linear(node: Any) -> bool:
 
 def _constant_of(node: Any) -> str | None:
     """The name under which a product or a quotient has saved the factor or divisor that has no gradient."""
-    if _operation(node) not in ("Mul", "Div") or len(_inputs(node)) != 1:
+    if _operation(node) not in _OPERANDS or len(_inputs(node)) != 1:
         return None
-    return "other" if node.next_functions[0][0] is not None else "self" if _operation(node) == "Mul" else None
+    return _OPERANDS[_operation(node)][node.next_functions[0][0] is not None]
+
+
+def products_before(reduction: Any) -> Iterator[Any]:
+    """The nodes that multiply or divide a reduction's values by what has no gradient, with nothing else between."""
+    is_plain = _operation(reduction) in ("Sum", "Nansum", "Mean") or hasattr(reduction, "_saved_reduction")
+    for node in [reduction, *_first_inputs(reduction)][is_plain:]:
+        operation = _operation(node)
+        passes_on = operation in _SELECTIONS | _FILLS | _RESHAPES and len(_inputs(node)) == 1
+        if not (passes_on or is_linear(node)) or operation in ("Add", "Sub", "Rsub"):
+            return
+        # A product of matrices is a layer, unless it gives a single number.
+        if _constant_of(node) and (operation in ("Mul", "Div") or all(it == 1 for it in _shape(node, 0))):
+            yield node
 
 
 def _read_products(term: Term, reduction: Any, origin: Origin) -> None:
-    """A count may hide in what the values were multiplied by, as in `(errors * mask / mask.sum()).sum()`."""
-    for node in () if term.may_be_weight else _first_inputs(reduction):
-        leaves_out = _operation(node) in _SELECTIONS | _FILLS and len(_inputs(node)) == 1
-        if not (leaves_out or is_linear(node)) or _operation(node) in ("Add", "Sub", "Rsub"):
-            return
-        if (name := _constant_of(node)) is None or _is_packed(node, name):
-            continue
-        value, divides = torch.as_tensor(getattr(node, f"_saved_{name}")).detach(), _operation(node) == "Div"
-        if value.is_nested or value.layout != torch.strided or value.is_complex():
-            continue
-        if value.ndim == 0:
-            term.inner_scale = term.inner_scale * value.float() ** (-1 if divides else 1)
-        elif value.numel() > 1 and value.is_floating_point() and not divides:
-            top = _top_weight(value, origin.are_log_probabilities)
-            term.top_weight = top.fmin(term.top_weight) if isinstance(term.top_weight, Tensor) else top
-
-
-def _top_weight(weights: Tensor, may_be_soft_labels: bool) -> Tensor:
-    """The largest, if their sum or their mean over the batch is 1, and otherwise NaN. It is 0 if they may have been
-    normalised row by row, which suits a mean over rows."""
-    tolerance = max(1e-4, 2 * torch.finfo(weights.dtype).eps)
-    total, (least, most) = weights.sum(dtype=torch.float32), weights.aminmax()
-    top = most.float()
-    if weights.ndim > 1 and (len(weights) > 1 or may_be_soft_labels):
-        rows = weights.flatten(1).sum(1, dtype=torch.float32)
-        top = top * ((least == most) | ((rows / rows[0] - 1).abs() > tolerance).any())
-    return top.where(((total - 1).abs() < tolerance) | ((total / weights.numel() - 1).abs() < tolerance), math.nan)
+    named = [] if term.may_be_weight else [(it, cast(str, _constant_of(it))) for it in products_before(reduction)]
+    factors = [
+        Factor(torch.as_tensor(getattr(node, f"_saved_{name}")), divides=_operation(node) == "Div")
+        for node, name in named
+        if not _is_packed(node, name)
+    ]
+    term.products = Products.of(factors, origin.are_log_probabilities)
 
 
 def _operation(node: Any) -> str:

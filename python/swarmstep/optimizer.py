@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
 import torch
-from torch import distributed, nn
+from torch import nn
 
 from . import _core, clipping, devices
 from .data import checks
@@ -102,7 +102,7 @@ class Optimizer(Member, torch.optim.Optimizer):
     _was_interrupted = False
     # What a framework has divided each batch's loss by. A step may have fewer batches.
     _divisor = 1
-    _weighed = 0
+    _steps = 0
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -279,7 +279,12 @@ class Optimizer(Member, torch.optim.Optimizer):
         used = self._used(batches, samples)
         overflowed, loss_scale = (number(it, card) for it in self._scaling())
         scale: Number = 1.0 if loss_scale is None else 1.0 / loss_scale
-        weighing = self._weigh(used, batches, mean_loss, card is None) if weight is None and used else None
+        self._steps += 1
+        may_wait = card is None or self._steps % STEPS_BETWEEN_CHECKS == 0
+        weighing = self._weigh(used, batches, mean_loss, may_wait) if weight is None and used else None
+        if used and may_wait and not self._ranks.may_add_gradients():
+            self._tokens.refuse_clipping(weight, _loss_scale())
+        self._tokens.will_wait = card is None or (self._steps + 1) % STEPS_BETWEEN_CHECKS == 0
         if weighing:
             scale *= weighing.scale
             batch_weight, mean_loss = number(weighing.weight, card), weighing.loss
@@ -334,18 +339,17 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._hand_in([], 1.0, [])
         self._take_turn(reload=self._sums.finds_edits())
 
-    def _weigh(self, used: Sequence[Batch] | int, batches: int, loss: Number | None, waits: bool) -> Weighing:
-        self._weighed += 1
-        is_stream, call = isinstance(used, int), _scalers_call()
+    def _weigh(self, used: Sequence[Batch] | int, batches: int, loss: Number | None, may_wait: bool) -> Weighing:
+        is_stream = isinstance(used, int)
         step = Step(
             rows=[used] if isinstance(used, int) else [len(batch.rows) for batch in used],
             batches=batches,
             is_stream=is_stream,
             has_others_rows=is_stream and self._ranks.may_stand_for_others(),
-            loss_scale=1.0 if call is None else call["self"]._scale,
+            loss_scale=_loss_scale(),
             shortfall=max(self._divisor / max(batches, 1), 1.0),
-            may_wait=waits or self._weighed % STEPS_BETWEEN_CHECKS == 0,
-            has_ranks=distributed.is_available() and distributed.is_initialized() and distributed.get_world_size() > 1,
+            may_wait=may_wait,
+            may_be_mixed=self._ranks.may_add_gradients(),
         )
         return self._tokens.weigh(step, loss, self._gradients)
 
@@ -513,6 +517,10 @@ def _scalers_call() -> dict[str, Any] | None:
         frame = frame.f_back
     # One that is disabled only passes the call on.
     return frame.f_locals if frame is not None and "optimizer_state" in frame.f_locals else None
+
+
+def _loss_scale() -> Number:
+    return 1.0 if (call := _scalers_call()) is None else cast(torch.Tensor, call["self"]._scale)
 
 
 def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> _Flaw | None:

@@ -71,6 +71,10 @@ class Ranks:
         """Whether this rank's gradient may have other ranks' rows, of which its own loss knows nothing."""
         return self._enrol() and not self._partners(dist.group.WORLD)
 
+    def may_add_gradients(self) -> bool:
+        """Whether a gradient that is not what autograd made here may be a sum over ranks."""
+        return self._shared is not None or self.may_stand_for_others()
+
     def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
         """Whether a loop's own `all_reduce` may have mixed this gradient. Raises once that is sure.
 

@@ -11,12 +11,14 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor, nn
+from torch.utils.hooks import RemovableHandle
 
 from . import calls, compiled, passes
 from .corrections import Corrections
 from .errors import WeightError
-from .gradient_edits import GradientEdits
+from .gradient_edits import GradientEdits, Probe
 from .gradients import Gradients
+from .hand_clipping import HandClipping
 from .means import Count
 from .passes import Pass
 from .weighing import Share, Step, Weigher, are_equal
@@ -49,13 +51,15 @@ class Tokens:
         self.cleared_passes = 0
         """How many passes' gradients have been cleared so far."""
         self._passes: list[Pass] = []
-        self._edits = GradientEdits(parameters)
+        self.will_wait = True
+        """Whether the next step is expected to wait for the device. Only then is the loop watched for edits."""
+        self._edits = GradientEdits(probe := Probe(parameters))
+        self._clipping, self._clipping_of_looks = HandClipping(probe), HandClipping(probe)
         # The weight and the rows of the last pass's step, which a CUDA graph may replay. NaN if it was not weighed.
         self._last_read: tuple[Count, int] = (0, 0)
         self.clear()
         self._hooks = calls.watch(model) + [
-            it.register_hook(functools.partial(self._arrive, at))  # type: ignore[no-untyped-call]
-            for at, it in enumerate(parameters)
+            _register_first(it, functools.partial(self._arrive, at)) for at, it in enumerate(parameters)
         ]
         passes.intercept()
         compiled.intercept()
@@ -76,6 +80,8 @@ class Tokens:
         # Those of `torch.autograd.grad`. They are only a look at the gradient, unless the loop has no others.
         self._looks: list[Pass] = []
         self._corrections = Corrections(self._parameters)
+        self._clipping.clear()
+        self._clipping_of_looks.clear()
         # Of the pass under way: gradients that came before its counts, and how much more it should count.
         self._early: list[tuple[int, Tensor]] = []
         self._excess: float | None = None
@@ -89,6 +95,8 @@ class Tokens:
             return Weighing(stated, 1.0, loss)
         if self.stated is not None:
             ours[-1].stated, self.stated = self.stated, None
+        if self._passes and self.will_wait:
+            step = step._replace(is_unedited=self._clipping.is_unedited)
         weight, scale, evens, is_in_doubt = self.weigher.decide(ours, step)
         self._last_read = sum(step.rows) if weight is None else weight, sum(step.rows)
         if self._passes and all(it.stated is None for it in ours):
@@ -96,6 +104,19 @@ class Tokens:
         if evens:
             loss = self._even(loss, float(step.loss_scale))
         return Weighing(weight, scale, loss if loss is None or scale == 1 else loss * scale, is_in_doubt)
+
+    def refuse_clipping(self, weight: Count | None, loss_scale: Count) -> None:
+        """Raises if the loop is seen to clip by hand. `weight` is one that it has given. Waits for the device."""
+        if not self.will_wait or not (ours := self._passes or self._looks) or not 0 < float(loss_scale) < math.inf:
+            return
+        stated = [float(it) for it in (weight, *(it.stated for it in ours)) if it is not None]
+        clipping = self._clipping if self._passes else self._clipping_of_looks
+        if clipping.is_found(sum(stated) if 0 < sum(stated) < math.inf else None, float(loss_scale)):
+            raise WeightError(
+                "the loop clips each batch's gradient, or leaves values out by their size, which would bias the "
+                "result: remove that, and have the organiser set clip_norm. If it only scales batches, scale their "
+                "losses instead"
+            )
 
     def _check_unread(self, gradients: Gradients) -> None:
         """No pass has reached the parameters. The rows are the weight only if nothing hints at another."""
@@ -111,7 +132,8 @@ class Tokens:
 
     def _check_edits(self, step: Step) -> None:
         kind = len(self._passes), step.batches, sum(step.rows)
-        if step.may_wait and not step.has_ranks and self._edits.differ(kind, float(step.loss_scale)):
+        is_due = step.may_wait and self.will_wait and not step.may_be_mixed
+        if is_due and self._edits.differ(kind, float(step.loss_scale)):
             self.weigher.refuse(
                 "the loop edits each batch's gradient differently. If it clips, remove that, which would bias the "
                 "result, and have the organiser set clip_norm. To hand in the gradient as it is"
@@ -123,6 +145,10 @@ class Tokens:
             return
         if one not in self._passes[-1:] + self._looks[-1:]:
             self._begin(one)
+        if self.will_wait and not one.is_look:
+            self._clipping.add(at, gradient)
+        elif self.will_wait and not _is_batched(gradient) and all(it.roots != one.roots for it in self._looks[:-1]):
+            self._clipping_of_looks.add(at, gradient)
         if len(self._passes) > 1 and not one.is_look and self._excess != 0:
             # The node's hook comes after all of the parameter's, which may change the gradient.
             node: Any = torch._C._current_autograd_node()
@@ -142,6 +168,8 @@ class Tokens:
         if one.is_look:
             self._looks.append(one)
         else:
+            if self._passes and self.will_wait:
+                self._clipping.note_gradients()
             self._passes.append(one)
             one.stated, self.stated, self._excess = self.stated, None, None
             one.at_end.callback(self._end)
@@ -158,7 +186,8 @@ class Tokens:
             if excess := self._excess_of_last_pass():
                 self._corrections.add(at, gradient, excess)
         self._corrections.note_gradients()
-        self._edits.note_gradients()
+        if self.will_wait:
+            self._edits.note_gradients()
 
     def _excess_of_last_pass(self) -> float:
         if self._excess is None:
@@ -186,3 +215,17 @@ class Tokens:
         # The loop's own loss shows the unit, unless a batch without labels has made it NaN.
         unit = float(loss) / (sum(losses) or math.nan)
         return evened * (unit if math.isfinite(unit) else 1 / loss_scale)
+
+
+def _register_first(parameter: Any, hook: Callable[[Tensor], None]) -> RemovableHandle:
+    """The hook sees the gradient before any of the loop's has changed it."""
+    handle: RemovableHandle = parameter.register_hook(hook)
+    # Autograd goes by the order of insertion, and does not heed `move_to_end`.
+    for key in [it for it in parameter._backward_hooks if it != handle.id]:
+        parameter._backward_hooks[key] = parameter._backward_hooks.pop(key)
+    return handle
+
+
+def _is_batched(gradient: Tensor) -> bool:
+    """Whether it stands for many, as under `is_grads_batched`."""
+    return torch._C._functorch.is_legacy_batchedtensor(gradient) or torch._C._functorch.is_batchedtensor(gradient)

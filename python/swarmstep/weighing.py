@@ -3,7 +3,8 @@
 import itertools
 import math
 import warnings
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, NoReturn
 
 from .errors import WeightError
@@ -15,6 +16,8 @@ _ROUGH = 1e-2
 """A loss in bfloat16 has coefficients of eight bits."""
 _WATCHED_STEPS = 3
 """The first steps wait for the device anyway, so a lone term's coefficient is read in those."""
+_CHANGES_OF_COUNTS, _CHANGES_OF_WEIGHTS = 3, 5
+"""Before so many changes a count may follow a schedule by chance, and a few rows' own weights may have one sum."""
 _LEAST_WHOLE_SHARE = 0.7
 """A loss that is one of several batches' has at most half the step. Label smoothing takes a little off a whole one."""
 
@@ -34,8 +37,10 @@ class Step(NamedTuple):
     """What a framework has divided each loss by, over the number of batches that came."""
     may_wait: bool = True
     """Whether checks that have to wait for the device are due."""
-    has_ranks: bool = False
-    """Whether the process is one of several ranks, which may add up their gradients."""
+    may_be_mixed: bool = False
+    """Whether ranks may add up their gradients, which is no edit."""
+    is_unedited: Callable[[], bool] = lambda: False
+    """Whether the gradients are known to be as autograd made them. It waits for the device."""
 
 
 class Decision(NamedTuple):
@@ -103,6 +108,22 @@ class Share:
         return len(own) < len(self.sides) and float(self.weight) < rows
 
 
+class _Constant:
+    """Finds out whether one of some numbers is the same in all steps, while another changes."""
+
+    def __init__(self) -> None:
+        self._candidates: Sequence[float] = ()
+        self._last, self._changes = math.nan, -1
+
+    def holds(self, changing: float, candidates: Sequence[float], tolerance: float, changes: int) -> bool:
+        """Takes in a step. Fewer `changes` may be chance."""
+        pairs = zip(self._candidates or candidates, candidates, strict=True)
+        self._candidates = [pair[0] if are_equal(pair, tolerance) else math.nan for pair in pairs]
+        if not are_equal([self._last, changing], 10 * tolerance):
+            self._last, self._changes = changing, self._changes + 1
+        return self._changes >= changes and any(map(math.isfinite, self._candidates))
+
+
 class Weigher:
     """It remembers earlier steps, since only two batches show whether a count follows the rows or another count."""
 
@@ -118,6 +139,7 @@ class Weigher:
         # Of the first steps with one term: its coefficient, and that times the rows over its count.
         self._lone_terms: list[tuple[float, float]] = []
         self._divides_by_counts = False
+        self._constants: dict[object, _Constant] = defaultdict(_Constant)
 
     def refuse(self, reason: str) -> NoReturn:
         raise WeightError(f"this batch's weight is not known, as {reason}: {self._advice}")
@@ -212,6 +234,10 @@ class Weigher:
                 are_equal([1.0, for_a_row, it[1]]) and not are_equal([coefficient, it[0]]) for it in self._lone_terms
             ):
                 self.refuse("its loss is a mean over labels that has been multiplied by their count")
+            sizes = 1, sum(step.rows), share.terms[0].places or math.nan
+            products = [coefficient * it / count for it in sizes]
+            if self._constants["lone"].holds(coefficient, products, _precision(share.terms), _CHANGES_OF_COUNTS):
+                self.refuse("its loss is a mean over labels that has been multiplied by their share of the batch")
             if is_early:
                 self._lone_terms.append((coefficient, for_a_row))
 
@@ -233,6 +259,8 @@ class Weigher:
             undivided = [it for it in terms if _is_undivided(it, round(len(shares) * step.shortfall), size, step)]
             if self.takes_tokens and any(it.sums_labels for it in undivided):
                 self.refuse("its loss is a sum over labels that is not seen to be divided by their count")
+            if size > 1 and any(it.sums_rows and _is_whole(it, len(shares), step) for it in undivided):
+                self._refuse_sum_over_rows(step)
             if counts := {float(it.count) for it in terms if it.factors and it not in undivided}:
                 before = self._counts_by_rows.setdefault((size, len(group)), counts)
                 if not before & counts:
@@ -242,24 +270,64 @@ class Weigher:
             if not step.has_others_rows:
                 self._check_scales((size, len(group), len(shares), sum(rows), step.shortfall), terms, step)
 
+    def _refuse_sum_over_rows(self, step: Step) -> None:
+        if step.is_unedited():
+            raise WeightError(
+                "the loss is a sum over the batch's rows, and a run takes the gradient of a mean: set the model's "
+                'ctc_loss_reduction to "mean", or divide the loss by the rows'
+            )
+
     def _check_scales(self, kind: object, terms: Sequence[Term], step: Step) -> None:
         """A loss that is scaled otherwise than the first of its kind may have been divided by a count, in any way.
         One term that has kept its scale shows that it has not, so the others' may follow a schedule. So does a pair
         whose scales have kept their sum, as mixup's do."""
-        if not step.may_wait or not terms or not all(it.is_linear for it in terms):
+        linear = [it for it in terms if it.is_linear]
+        if not step.may_wait or not linear:
             return
-        scales = [abs(_coefficient(it) * float(it.inner_scale)) / (float(step.loss_scale) or math.nan) for it in terms]
+        # With one row for a term, a number that has kept its dimensions may be that row's own.
+        are_kept = min(step.rows) > len(terms)
+        inner = [float(it.products.scale) * (float(it.products.kept_scale) if are_kept else 1) for it in linear]
+        loss_scale = float(step.loss_scale) or math.nan
+        scales = [abs(_coefficient(it) * scale) / loss_scale for it, scale in zip(linear, inner, strict=True)]
         finite = [it if math.isfinite(it) else 0.0 for it in scales]
-        weights = [float(it.top_weight) for it in terms]
+        weighted = [it for it in linear if not any(map(it.products.are_normalised_by_row, set(step.rows)))]
+        normalised = [it in weighted and self._is_normalised((kind, at), it, step) for at, it in enumerate(linear)]
+        if len(linear) == len(terms) and all(normalised):
+            self.refuse("its loss has weights that are normalised over the batch")
+        if any(normalised):
+            self._tell_that_no_weight_is_exact()
+        if len(linear) < len(terms):
+            # The other terms go with the rows.
+            if all(finite):
+                self._check_that_scales_follow_a_schedule((kind, len(terms), len(linear)), math.prod(finite))
+            return
+        weights = [float(it.products.top) for it in weighted]
         self._normalises &= not any(map(math.isnan, weights))
+        are_rows_own = len(terms) > 2 and len(terms) in step.rows and self._may_be_rows_own(kind, finite)
         pair = [sum(finite)] if len(terms) == 2 else []
-        for name, values in ("scales", finite + pair), ("weights", weights if self._normalises else []):
+        compared = {"scales": [] if are_rows_own else finite + pair, "weights": weights if self._normalises else []}
+        for name, values in compared.items():
             if now := [it for it in values if it]:
                 pairs = itertools.product(self._scales.setdefault((name, kind), now), now)
                 if not any(are_equal(it, _precision(terms)) for it in pairs):
                     self.refuse("its loss is multiplied or divided by a number that changes from batch to batch")
-        if len(terms) > 1 and all(finite):
+        if len(terms) > 1 and all(finite) and not are_rows_own:
             self._check_that_scales_follow_a_schedule((kind, len(terms)), math.prod(pair or finite))
+
+    def _may_be_rows_own(self, kind: object, scales: Sequence[float]) -> bool:
+        """Each row may have a term and a factor of its own. A count would leave their sum as it is, or their
+        proportions, and terms that are not rows would leave some factor as it is."""
+        proportions = sum(it * math.sqrt(at) for at, it in enumerate(scales)) / (sum(scales) or math.nan)
+        candidates = [sum(scales), proportions, *scales]
+        return not self._constants[kind].holds(math.hypot(*scales), candidates, EXACT, _CHANGES_OF_COUNTS)
+
+    def _is_normalised(self, kind: object, term: Term, step: Step) -> bool:
+        """Whether its weights have always had one sum, or one mean, while the largest has changed again and again."""
+        total, mean, most, rows = map(float, term.products[3:7])
+        if not total or min(step.rows) == 1:
+            return False
+        sums = (total, mean) if rows in (0, *step.rows) else (math.nan, math.nan)
+        return self._constants[kind].holds(most, sums, EXACT, _CHANGES_OF_WEIGHTS)
 
     def _check_that_scales_follow_a_schedule(self, kind: object, product: float) -> None:
         """A schedule seldom turns round. What goes up, down and up again is taken for a count."""
@@ -349,6 +417,12 @@ def _is_undivided(term: Term, batches: int, rows: int, step: Step) -> bool:
         return False
     # The coefficient shows a division by the rows, however that was written.
     return not are_equal([abs(_coefficient(term)) * rows * batches, float(term.count) * float(step.loss_scale)])
+
+
+def _is_whole(term: Term, passes: int, step: Step) -> bool:
+    """Whether nothing scales it, unless that is the number of accumulated batches."""
+    scale = _coefficient(term) * float(term.products.scale) / float(term.count) / float(step.loss_scale)
+    return not float(term.products.most) and any(are_equal([scale * it, 1]) for it in (1, passes * step.shortfall))
 
 
 def _share_a_divisor(terms: Sequence[Term]) -> bool:

@@ -137,6 +137,18 @@ def with_an_own_all_reduce(job):
     sys.exit(0)
 
 
+def with_one_rank_that_clips(job):
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    with pytest.raises(swarmstep.WeightError, match="clip_norm"):
+        for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH, batches=4)):
+            job.model(**batch).loss.backward()
+            if dist.get_rank() == 1:
+                job.model.lm_head.weight.grad.clamp_(-0.001, 0.001)
+            optimizer.step()
+    dist.barrier()
+    sys.exit(0)
+
+
 def with_a_late_all_reduce_of_one_tensor(job):
     optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
     for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH, batches=2)):
@@ -232,6 +244,11 @@ def test_every_rank_learns_that_the_run_cannot_be_joined(office, monkeypatch):
 def test_a_load_that_fails_on_one_rank_or_a_loop_that_mixes_gradients_raises_on_all(office, monkeypatch, loop):
     begin(office)
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)] == [0, 0]
+
+
+def test_a_rank_that_clips_by_hand_raises_on_all(office, monkeypatch):
+    begin(office)
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_one_rank_that_clips")] == [0, 0]
 
 
 def test_a_rank_that_waits_for_another_can_be_interrupted_and_exit(office, monkeypatch):

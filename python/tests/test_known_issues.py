@@ -4,8 +4,8 @@ import pytest
 import torch
 import transformers
 from runs import KnownIssue
-from swarmstep import WeightError, edits
-from test_tokens import INPUTS, LABELS, SMALL, OwnCausal, batches, begin, bert, loss_of, replay
+from swarmstep import edits
+from test_tokens import batches, begin, bert, loss_of, replay
 
 pytestmark = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 60: it differs from one process")
 
@@ -15,21 +15,15 @@ def expect_equal(ours, one_process):
         raise KnownIssue("one process ends with other values")
 
 
-def train_and_compare(office, build, loss, clip_norm=None):
+def train_and_compare(office, build, loss):
     model, reference, optimizer = begin(office, build)
-    if clip_norm:
-        model.table.weight.register_hook(lambda it: it * min(1, clip_norm / it.norm()))
     for rows in batches(optimizer):
         loss(model, rows).backward()
         optimizer.step()
         if optimizer.epoch >= 2:
             break
-    replay(reference, optimizer, optimizer.seals(), loss, clip_norm)
+    replay(reference, optimizer, optimizer.seals(), loss)
     expect_equal(model.parameters(), reference.parameters())
-
-
-def test_a_loop_that_clips_each_batch_in_a_hook_gets_the_clipped_mean(office):
-    train_and_compare(office, OwnCausal, loss_of, clip_norm=0.05)
 
 
 @pytest.mark.filterwarnings("ignore:.*means over different numbers of labels")
@@ -38,14 +32,6 @@ def test_a_loss_that_adds_means_over_different_counts_has_the_exact_gradient(off
         return loss_of(model, rows, next_sentence_label=torch.as_tensor(rows) % 2)
 
     train_and_compare(office, lambda: bert(transformers.BertForPreTraining), loss)
-
-
-def test_a_mean_over_tokens_that_compiled_code_writes_as_a_product_does_too(office):
-    @torch.compile(backend="aot_eager", fullgraph=True)
-    def product(scores, mask):
-        return (scores.square() * (mask / mask.sum())[..., None]).sum()
-
-    train_and_compare(office, OwnCausal, lambda model, rows: product(model.table(INPUTS[rows]), LABELS[rows] >= 0))
 
 
 def test_a_small_edit_through_an_array_from_before_the_optimizer_costs_its_batch(office, monkeypatch, recwarn):
@@ -60,38 +46,3 @@ def test_a_small_edit_through_an_array_from_before_the_optimizer_costs_its_batch
         array[0, 1] = before
     if not any("they are restored" in str(it.message) for it in recwarn):
         raise KnownIssue("the edit is not noticed")
-
-
-def expect_refusal(office, model, differentiate):
-    office.init(model, target_samples=64)
-    optimizer = office.first(model)
-    with pytest.raises(WeightError):
-        for number in range(1, 5):
-            differentiate(number)
-            optimizer.step(samples=4)
-        raise KnownIssue("it is not refused")
-
-
-def test_clipping_what_autograd_returns_is_refused(office):
-    def differentiate(number):
-        [gradient] = torch.autograd.grad(model(torch.full((4, 3), float(number))).mean(), model.weight)
-        model.weight.grad = gradient.clamp(-0.01, 0.01)
-
-    expect_refusal(office, model := torch.nn.Linear(3, 3), differentiate)
-
-
-def test_a_count_that_keeps_its_dimensions_is_refused(office):
-    def differentiate(number):
-        mask = (torch.arange(12) < number).view(4, 3).float()
-        (model(torch.ones(4, 3)) * mask / mask.sum((0, 1), keepdim=True)).sum().backward()
-
-    expect_refusal(office, model := torch.nn.Linear(3, 3), differentiate)
-
-
-def test_a_ctc_models_sum_over_rows_is_refused(office):
-    def differentiate(_):
-        model(torch.randn(4, 4000), labels=INPUTS[:4, :3]).loss.backward()
-
-    sizes = {"intermediate_size": 8, "conv_dim": [8] * 7, "num_conv_pos_embedding_groups": 2}
-    model = transformers.Wav2Vec2ForCTC(transformers.Wav2Vec2Config(**SMALL, **sizes, ctc_loss_reduction="sum"))
-    expect_refusal(office, model.eval(), differentiate)
