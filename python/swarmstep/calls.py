@@ -35,15 +35,20 @@ class _Hook:
         return functools.partial, (logging.getLogger("swarmstep").log, logging.NOTSET, "")
 
     def __call__(self, _module: nn.Module, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
-        if not torch.is_grad_enabled() or _is_exporting():
+        if not torch.is_grad_enabled():
             return
         if not torch.compiler.is_dynamo_compiling():
             self._mark(arguments, keywords, output)
+        elif _is_exporting():
+            return
         elif (loss := _loss_of(output)) is not None and (call := self._call(arguments, keywords, output)) is not None:
             compiled.mark(loss, call, self._key)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _mark(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
+        # Only here is the compiler sure to leave that call alone.
+        if _is_exporting():
+            return
         if (loss := _loss_of(output)) is not None and (call := self._call(arguments, keywords, output)) is not None:
             means.mark(loss, call)
 
