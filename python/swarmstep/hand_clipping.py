@@ -52,9 +52,10 @@ class HandClipping:
             self._pairs.append((self._probe.joined(self._expected), self._probe.joined(found)))
         self._expected = found
 
-    def is_unedited(self) -> bool:
-        """Whether the gradients are as autograd made them. Waits for the device."""
-        return all(before.equal(after) for before, after in self._all_pairs())
+    def factor(self) -> float:
+        """What the loop has multiplied most of the last pass's values by, or NaN. Waits for the device."""
+        before, after = (it.cpu().double() for it in self._all_pairs()[-1])
+        return float((after / before)[after != 0].nanmedian())
 
     def is_found(self, weight: float | None, loss_scale: float) -> bool:
         """Takes in a step, to which the loop has given `weight`. Waits for the device."""

@@ -114,6 +114,8 @@ class Term:
     of a count."""
     products: Products = field(default_factory=Products)
     """What its values were multiplied by just before they were reduced."""
+    summed: Count = math.nan
+    """A divided sum has at most so many values that count."""
     sums_rows: bool = False
     """Whether it is a sum of losses that are each a whole row's, as CTC's are."""
 
@@ -267,8 +269,14 @@ class Reader:
             sizes = shape if origin.row_stage is None else _shape(*_inputs(origin.row_stage)[0])[:1]
             _read_products(self._add(origin.mean(call, math.prod(sizes)), node), node, origin)
         elif reduction == SUM and divisions:
-            term = self._add(*self._divided_sum(origin, divisions))
+            term, division = self._divided_sum(origin, divisions)
+            self._add(term, division)
             term.sums_labels = origin.total(call).sums_labels
+            # Several sums may share a division.
+            is_first = self._terms[division, 0] is term
+            self._terms[division, 0].summed = _summed(node, origin) + (
+                0 if is_first else self._terms[division, 0].summed
+            )
             _read_products(term, node, origin)
         elif reduction == SUM:
             _read_products(self._add(origin.total(call), node), node, origin)
@@ -302,8 +310,7 @@ class Reader:
             # The labels that count are those that get a gradient.
             self._fill_in(term, 0, node, lambda inner, _: inner.count_nonzero())
         else:
-            # `total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned.
-            term.factors = [node._saved_target.ne((node._saved_ignore_index + 2**63) % 2**64 - 2**63).sum()]
+            term.factors = [_labels_of(node)]
         return term
 
     def _fill_in(self, term: Term, at: int, node: Any, work_out: Callable[[Tensor, Tensor], Tensor]) -> None:
@@ -313,6 +320,20 @@ class Reader:
             term.factors[at] = 0.0 if inner[0] is None else work_out(inner[0].detach(), outer[0].detach())
 
         self._hooks.enter_context(node.register_hook(note))
+
+
+def _labels_of(entropy: Any) -> Tensor:
+    """`total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned."""
+    return cast(Tensor, entropy._saved_target.ne((entropy._saved_ignore_index + 2**63) % 2**64 - 2**63).sum())
+
+
+def _summed(total: Any, origin: Origin) -> Count:
+    entropy = next((it for it in (total, *_first_inputs(total)) if _operation(it).startswith("NllLoss")), None)
+    size = math.prod(_shape(*_inputs(total)[0]))
+    if entropy is None or (entropy is not total and math.prod(_shape(entropy, 0)) < size):
+        return math.nan if origin.is_staged else size
+    is_plain = not _is_packed(entropy, "weight") and not _is_packed(entropy, "target") and entropy._saved_weight is None
+    return _labels_of(entropy) if is_plain else math.nan
 
 
 def terms_at(node: Any) -> list[Term]:

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
 import torch
-from torch import nn
+from torch import distributed, nn
 
 from . import _core, clipping, devices
 from .data import checks
@@ -279,9 +279,10 @@ class Optimizer(Member, torch.optim.Optimizer):
         used = self._used(batches, samples)
         overflowed, loss_scale = (number(it, card) for it in self._scaling())
         scale: Number = 1.0 if loss_scale is None else 1.0 / loss_scale
+        has_lost = self._sampler is not None and self._tokens.has_lost(self._sampler.first_taken)
         self._steps += 1
         may_wait = card is None or self._steps % STEPS_BETWEEN_CHECKS == 0
-        weighing = self._weigh(used, batches, mean_loss, may_wait) if weight is None and used else None
+        weighing = self._weigh(used, batches, mean_loss, may_wait) if weight is None and used and not has_lost else None
         if used and may_wait and not self._ranks.may_add_gradients():
             self._tokens.refuse_clipping(weight, _loss_scale())
         self._tokens.will_wait = card is None or (self._steps + 1) % STEPS_BETWEEN_CHECKS == 0
@@ -299,8 +300,12 @@ class Optimizer(Member, torch.optim.Optimizer):
         if flaw and (batch_weight := number(batch_weight, None)) == 0:
             flaw = None
         flaw = self._doubt_the_scaler() or flaw
+        if has_lost:
+            flaw = flaw or _Flaw("no_gradient", "zero_grad() came between the batches of a step")
         if weighing and weighing.is_in_doubt:
-            flaw = flaw or _Flaw("mixed_losses", "the loss adds a changing number of means over different counts")
+            flaw = flaw or _Flaw(
+                "mixed_losses", "the loss adds a changing number of means over different counts, or of batches"
+            )
         if self._ranks.may_be_mixed(parts):
             flaw = flaw or _Flaw("repeated", "another rank of the process group had the same gradient")
         self._dropped = self._dropped + 1 if flaw else 0
@@ -350,6 +355,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             shortfall=max(self._divisor / max(batches, 1), 1.0),
             may_wait=may_wait,
             may_be_mixed=self._ranks.may_add_gradients(),
+            ranks=distributed.get_world_size() if distributed.is_available() and distributed.is_initialized() else 1,
         )
         return self._tokens.weigh(step, loss, self._gradients)
 

@@ -40,6 +40,8 @@ class Pass:
     terms: list[Term] = field(default_factory=list)
     stated: Count | None = None
     """What the loop has said that its loss is the mean of."""
+    latest_batch: int = 0
+    """The number of the last that the loop had got from its sampler."""
     compiled_calls: dict[int, Call] = field(default_factory=dict)
     at_end: ExitStack = field(default_factory=ExitStack)
 

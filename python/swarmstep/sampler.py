@@ -1,12 +1,12 @@
 """A DataLoader's batches of rows, and the account of which of them each step has used."""
 
 import inspect
+import itertools
 import operator
 import warnings
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence, Sized
-from itertools import cycle, islice
 from typing import Any
 
 import numpy as np
@@ -18,6 +18,8 @@ from .records import Batch
 
 PASSES_BEFORE_WARNING = 3
 MOST_EMPTY_PASSES = 100
+_numbers = itertools.count(1)
+"""Puts the batches of all samplers in order."""
 
 
 class Sampler:
@@ -53,10 +55,12 @@ class Sampler:
         self._rivalled = 0
         self._empty_passes = 0
         self.is_replaced = False
+        self.first_taken = 0
+        """The number of the oldest batch that the last step took."""
         self._restart()
 
     def _restart(self) -> None:
-        self._drawn: deque[Batch] = deque()
+        self._drawn: deque[tuple[int, Batch]] = deque()
         self._loader: dict[str, Any] = {}
         self._iterator: Callable[[], object] = lambda: None
         self._count = self._count_at_step = 0
@@ -72,8 +76,10 @@ class Sampler:
     def _with_loop(self) -> int:
         return len(self._drawn) - self._with_loader() - self._ahead
 
-    def note_backward(self) -> None:
+    def note_backward(self) -> int:
+        """Gives the number of the latest batch that the loop has, or 0."""
         self._count_at_backward = self._count - self._with_loader()
+        return self._drawn[held - 1][0] if (held := self._with_loop()) > 0 else 0
 
     def spoil(self) -> None:
         """The gradients are gone. If no step has taken their batches, the next would count them without."""
@@ -89,7 +95,7 @@ class Sampler:
             self._rivals.add(iterator)
         # The loop may have left because of the one batch that it has.
         if unseen := list(self._drawn)[self._with_loop() == 1 :]:
-            self._give_back([(ids.start, ids.stop) for batch in unseen for ids in batch.ids])
+            self._give_back([(ids.start, ids.stop) for _, batch in unseen for ids in batch.ids])
         self._restart()
 
     def __iter__(self) -> Iterator[list[int]]:
@@ -106,7 +112,7 @@ class Sampler:
         self._check_length()
         self._row_check.check(self._data, np.empty(0, np.int64))
         watch = self._watch_loader()
-        for size in islice(cycle(self._sizes), self._batches):
+        for size in itertools.islice(itertools.cycle(self._sizes), self._batches):
             if drawn is not self._drawn:
                 raise DataSetError("two loops are reading one sampler: give the other a DataLoader of its own")
             if (batch := self._draw(size)) is None:
@@ -118,7 +124,7 @@ class Sampler:
             self._row_check.check(self._data, rows := np.array(batch.rows))
             if watch is not None:
                 watch.expect(rows)
-            drawn.append(batch)
+            drawn.append((next(_numbers), batch))
             self._count += 1
             yield list(batch.rows)
 
@@ -214,7 +220,8 @@ class Sampler:
         is_void = is_in_doubt or self._is_spoiled or bool(self._rivals)
         self._is_spoiled, self._count_at_step = is_in_doubt, self._count
         self._rivals.clear()
-        return [] if is_void else taken
+        self.first_taken = taken[0][0]
+        return [] if is_void else [batch for _, batch in taken]
 
 
 class _Mark:

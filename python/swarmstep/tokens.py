@@ -46,11 +46,13 @@ class Tokens:
         self.weigher = Weigher(any(isinstance(it, nn.Embedding) for it in model.modules()), advice)
         self.stated: Count | None = None
         """What the loop has said that its next loss is the mean of."""
-        self.on_pass: Callable[[], Callable[[], None] | None] = lambda: None
-        """A weak reference to what is told of each backward pass."""
+        self.on_pass: Callable[[], Callable[[], int] | None] = lambda: None
+        """A weak reference to what is told of each backward pass, and gives the number of the loop's latest batch."""
         self.cleared_passes = 0
         """How many passes' gradients have been cleared so far."""
         self._passes: list[Pass] = []
+        # The loop's latest batch at the last pass that was cleared.
+        self._cleared_batch = 0
         self.will_wait = True
         """Whether the next step is expected to wait for the device. Only then is the loop watched for edits."""
         self._edits = GradientEdits(probe := Probe(parameters))
@@ -76,6 +78,7 @@ class Tokens:
     def clear(self) -> None:
         """The gradients have been cleared."""
         self.cleared_passes += len(self._passes)
+        self._cleared_batch = self._passes[-1].latest_batch if self._passes else self._cleared_batch
         self._passes, self._cleared_at = [], next(passes.moments)
         # Those of `torch.autograd.grad`. They are only a look at the gradient, unless the loop has no others.
         self._looks: list[Pass] = []
@@ -96,7 +99,7 @@ class Tokens:
         if self.stated is not None:
             ours[-1].stated, self.stated = self.stated, None
         if self._passes and self.will_wait:
-            step = step._replace(is_unedited=self._clipping.is_unedited)
+            step = step._replace(gradient_factor=self._clipping.factor)
         weight, scale, evens, is_in_doubt = self.weigher.decide(ours, step)
         self._last_read = sum(step.rows) if weight is None else weight, sum(step.rows)
         if self._passes and all(it.stated is None for it in ours):
@@ -104,6 +107,10 @@ class Tokens:
         if evens:
             loss = self._even(loss, float(step.loss_scale))
         return Weighing(weight, scale, loss if loss is None or scale == 1 else loss * scale, is_in_doubt)
+
+    def has_lost(self, batch: int) -> bool:
+        """Whether gradients were cleared after the loop got the batch of this number, and it then went on to others."""
+        return bool(self._passes) and 0 < batch <= self._cleared_batch < self._passes[0].latest_batch
 
     def refuse_clipping(self, weight: Count | None, loss_scale: Count) -> None:
         """Raises if the loop is seen to clip by hand. `weight` is one that it has given. Waits for the device."""
@@ -164,7 +171,7 @@ class Tokens:
             self.clear()
         self._last_read = math.nan, 0
         if tell := self.on_pass():
-            tell()
+            one.latest_batch = tell()
         if one.is_look:
             self._looks.append(one)
         else:

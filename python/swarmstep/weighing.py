@@ -39,8 +39,15 @@ class Step(NamedTuple):
     """Whether checks that have to wait for the device are due."""
     may_be_mixed: bool = False
     """Whether ranks may add up their gradients, which is no edit."""
-    is_unedited: Callable[[], bool] = lambda: False
-    """Whether the gradients are known to be as autograd made them. It waits for the device."""
+    ranks: int = 1
+    """In the process's job."""
+    gradient_factor: Callable[[], float] = lambda: math.nan
+    """What the loop has multiplied the gradients by, if that is known. It waits for the device."""
+
+    def has_scaled_gradients_by(self, factor: float) -> bool:
+        """The loop may also have had a `GradScaler` unscale them."""
+        found = self.gradient_factor()
+        return any(are_equal([found * it, factor], _ROUGH) for it in (1.0, float(self.loss_scale)))
 
 
 class Decision(NamedTuple):
@@ -113,15 +120,15 @@ class _Constant:
 
     def __init__(self) -> None:
         self._candidates: Sequence[float] = ()
-        self._last, self._changes = math.nan, -1
+        self._seen: list[float] = []
 
     def holds(self, changing: float, candidates: Sequence[float], tolerance: float, changes: int) -> bool:
-        """Takes in a step. Fewer `changes` may be chance."""
+        """Takes in a step. Fewer `changes` to new values may be chance."""
         pairs = zip(self._candidates or candidates, candidates, strict=True)
         self._candidates = [pair[0] if are_equal(pair, tolerance) else math.nan for pair in pairs]
-        if not are_equal([self._last, changing], 10 * tolerance):
-            self._last, self._changes = changing, self._changes + 1
-        return self._changes >= changes and any(map(math.isfinite, self._candidates))
+        if len(self._seen) <= changes and not any(are_equal([it, changing], 10 * tolerance) for it in self._seen):
+            self._seen.append(changing)
+        return len(self._seen) > changes and any(map(math.isfinite, self._candidates))
 
 
 class Weigher:
@@ -138,7 +145,9 @@ class Weigher:
         self._is_inexact = False
         # Of the first steps with one term: its coefficient, and that times the rows over its count.
         self._lone_terms: list[tuple[float, float]] = []
-        self._divides_by_counts = False
+        self._divides_by_counts = self._divides_by_all_ranks = self._has_own_divisors = False
+        # The last step's batches, and the numbers of batches by which whole steps have divided each loss.
+        self._last_batches, self._whole_steps = 1, set[tuple[int, int]]()
         self._constants: dict[object, _Constant] = defaultdict(_Constant)
 
     def refuse(self, reason: str) -> NoReturn:
@@ -146,6 +155,32 @@ class Weigher:
 
     def decide(self, passes: Sequence[Pass], step: Step) -> Decision:
         shares = [Share(one) for one in passes]
+        shortfall = self._own_shortfall(shares, step)
+        decision = self._decide(shares, step._replace(shortfall=shortfall or 1.0), passes[0].is_look)
+        return decision if shortfall else decision._replace(is_in_doubt=True)
+
+    def _own_shortfall(self, shares: Sequence[Share], step: Step) -> float | None:
+        """A loop that has divided N batches' losses by N may do so to fewer. `None` if it may have made up for that."""
+        is_new, self._last_batches = step.batches != self._last_batches, step.batches
+        longer = [it for it in self._whole_steps if it[1] > step.batches]
+        if step.shortfall != 1 or not (longer or (step.batches > 1 and is_new)):
+            return step.shortfall
+        terms = [[abs(_coefficient(term)) for term in it.terms if term.is_linear] or [0.0] for it in shares]
+        # Either a loss's terms add up to the whole, or the largest is it.
+        shares_of_step = [
+            sum(map(add, terms)) / step.batches / (float(step.loss_scale) or math.nan) for add in (sum, max)
+        ]
+        for way, whole in longer:
+            if are_equal([shares_of_step[way] * whole, 1], _ROUGH):
+                if step.has_scaled_gradients_by(1):
+                    return whole / step.batches
+                return 1.0 if step.has_scaled_gradients_by(whole / step.batches) else None
+        self._whole_steps |= {
+            (way, step.batches) for way, it in enumerate(shares_of_step) if are_equal([it * step.batches, 1], _ROUGH)
+        }
+        return 1.0
+
+    def _decide(self, shares: Sequence[Share], step: Step, are_looks: bool) -> Decision:
         if any(it.stated is not None for it in shares):
             return self._as_stated(shares, step)
         for share in shares:
@@ -155,13 +190,57 @@ class Weigher:
             self._check_that_counts_follow_rows(shares, step)
             return Decision(None, step.shortfall)
         self._check_divisors(counted, step)
+        self._take_this_ranks_share(counted, step)
+        self._check_that_means_stay_means(counted, step)
         if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
             self._check_lone_term(shares[0], step)
             return Decision(shares[0].weight, 1.0)
-        decision = self._combine(shares, step, may_even=not passes[0].is_look)
-        if passes[0].is_look and len(counted) > 1:
+        decision = self._combine(shares, step, may_even=not are_looks)
+        if are_looks and len(counted) > 1:
             self._check_looks(counted, decision, step)
         return decision
+
+    def _take_this_ranks_share(self, shares: Sequence[Share], step: Step) -> None:
+        """A sum over all ranks' count, times the ranks, is a sum over this rank's share of that count."""
+        terms = [it for share in shares for it in share.leads]
+        if step.ranks == 1 or not all(it.kind in (Kind.DIVIDED_SUM, Kind.HIDDEN) for it in terms):
+            return
+        coefficients = [_coefficient(it) * step.shortfall / (float(step.loss_scale) or math.nan) for it in terms]
+        if not any(
+            are_equal([it, step.ranks], _ROUGH) for it in (sum(coefficients), max(coefficients) / step.shortfall)
+        ):
+            return
+        surpluses = [float(it.count) - float(it.summed) for it in terms]
+        is_own = all(abs(it) < 1 for it in surpluses)
+        has_items = all(it.call and it.call.has_items for it in terms)
+        self._divides_by_all_ranks |= any(it >= 1 for it in surpluses) or (has_items and not is_own)
+        if self._divides_by_all_ranks:
+            for term in terms:
+                term.factors.append(1 / step.ranks)
+                term.coefficient = _coefficient(term) / step.ranks
+        elif not is_own:
+            self.refuse(
+                "its loss is multiplied by the number of ranks, and may be divided by the count of them all (if so, "
+                "the weight is that count over the number of ranks)"
+            )
+
+    def _check_that_means_stay_means(self, shares: Sequence[Share], step: Step) -> None:
+        """A loop may multiply a mean by its count, and divide by a constant, by a size, or by all ranks' count."""
+        if not step.may_wait or not (count := sum(float(it.weight) for it in shares)):
+            return
+        leads = [it for share in shares for it in share.leads]
+        coefficient = sum(it.coefficient for it in shares) / (float(step.loss_scale) or math.nan)
+        if not 0 < coefficient < math.inf:
+            return
+        divisor, precision = count / coefficient, _precision(leads)
+        candidates = [divisor / (it or math.nan) for it in (1, sum(it.places for it in leads))]
+        # Factors of the batches' own, such as a half, may give whole numbers too, but they come again.
+        is_whole = step.ranks > 1 and are_equal([divisor * step.ranks, round(divisor * step.ranks)], EXACT / 32)
+        kind = len(shares), step.batches, sum(step.rows)
+        if self._constants["count", kind].holds(coefficient, candidates, precision, _CHANGES_OF_COUNTS) or (
+            self._constants["ranks", kind].holds(coefficient, [is_whole or math.nan], precision, _CHANGES_OF_WEIGHTS)
+        ):
+            self.refuse("its loss is a mean over labels that has been multiplied by their share of some total")
 
     def _check_looks(self, shares: Sequence[Share], decision: Decision, step: Step) -> None:
         """The loop may have used any of the results of `autograd.grad`, unless they add up to one mean."""
@@ -185,7 +264,15 @@ class Weigher:
         if all(_LEAST_WHOLE_SHARE < _coefficient(it) / loss_scale < 1 + _ROUGH for it in leads):
             # The loop has not divided its losses. Each may be a sum over the count of them all, or be meant as one.
             have_items = all(it.call and it.call.has_items for it in leads)
-            if _share_a_divisor(leads) and (have_items or len(leads) == len(counted)):
+            is_shared = _share_a_divisor(leads)
+            if len(counted) > 1:
+                # Each batch's own count may be the same by chance.
+                self._has_own_divisors |= not are_equal(
+                    float(it.count) for it in leads
+                ) or step.has_scaled_gradients_by(1 / len(counted))
+            if is_shared and (
+                have_items or (len(leads) == len(counted) and not (len(counted) > 1 and self._has_own_divisors))
+            ):
                 weight, scale, may_even = float(leads[0].count), 1.0, False
             elif have_items:
                 scale = 1 / len(counted)
@@ -234,10 +321,6 @@ class Weigher:
                 are_equal([1.0, for_a_row, it[1]]) and not are_equal([coefficient, it[0]]) for it in self._lone_terms
             ):
                 self.refuse("its loss is a mean over labels that has been multiplied by their count")
-            sizes = 1, sum(step.rows), share.terms[0].places or math.nan
-            products = [coefficient * it / count for it in sizes]
-            if self._constants["lone"].holds(coefficient, products, _precision(share.terms), _CHANGES_OF_COUNTS):
-                self.refuse("its loss is a mean over labels that has been multiplied by their share of the batch")
             if is_early:
                 self._lone_terms.append((coefficient, for_a_row))
 
@@ -271,7 +354,7 @@ class Weigher:
                 self._check_scales((size, len(group), len(shares), sum(rows), step.shortfall), terms, step)
 
     def _refuse_sum_over_rows(self, step: Step) -> None:
-        if step.is_unedited():
+        if step.has_scaled_gradients_by(1):
             raise WeightError(
                 "the loss is a sum over the batch's rows, and a run takes the gradient of a mean: set the model's "
                 'ctc_loss_reduction to "mean", or divide the loss by the rows'

@@ -6,7 +6,8 @@ from swarmstep.weighing import Step
 
 
 class DryOptimizer:
-    def __init__(self, model):
+    def __init__(self, model, ranks=1):
+        self._ranks = ranks
         parameters = [it for it in model.parameters() if it.requires_grad]
         self._gradients = Gradients(parameters)
         self._tokens = Tokens(model, parameters, self._gradients.were_discarded, "call step(weight=N)")
@@ -18,9 +19,9 @@ class DryOptimizer:
         self._tokens.close()
         self._gradients.close()
 
-    def step(self, samples, weight=None):
+    def step(self, samples, weight=None, batches=1):
         """Gives the batch's weight."""
-        step, found = Step([samples], 1, True, False, 1.0, 1.0), weight
+        step, found = Step([samples], batches, True, False, 1.0, 1.0, ranks=self._ranks), weight
         if weight is None:
             found = self._tokens.weigh(step, None, self._gradients).weight
         self._tokens.refuse_clipping(weight, 1.0)

@@ -1,6 +1,7 @@
 """Under a framework, what a user's loader, sampler or optimizer does is kept, or the program is refused."""
 
 import contextlib
+from contextlib import nullcontext
 
 import lightning
 import pytest
@@ -225,6 +226,18 @@ def test_a_batch_that_had_no_backward_pass_is_refused(office, programs, passes):
     with pytest.raises(swarmstep.DataSetError, match="left out"):
         optimizer.step()
         raise KnownIssue("the step took both batches")
+
+
+@pytest.mark.parametrize("steps", [[(2, 0)], [(2, 0, 2)], [(2,), (0, 2)], [(3, 3), (0, 3)]])
+def test_so_it_is_among_several_passes_once_the_loop_has_shown_how_many_a_batch_has(office, programs, steps):
+    accelerator, model, optimizer, loader = prepared(office, programs)
+    batches = iter(loader)
+    for step in steps:
+        for passes, batch in zip(step, batches, strict=False):
+            for _ in range(passes):
+                accelerator.backward(model(**batch).loss / sum(step))
+        with pytest.raises(swarmstep.DataSetError, match="left out") if 0 in step else nullcontext():
+            optimizer.step()
 
 
 def test_a_batch_that_is_thrown_away_after_a_plain_backward_pass_does_not_count(office, programs):

@@ -2,7 +2,8 @@
 
 import warnings
 import weakref
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, SupportsFloat, cast
 
@@ -26,6 +27,8 @@ class DrivenOptimizer(Optimizer):
     """For each backward pass since the last step, how many batches had been given out, and its loss."""
     _passes: tuple[int, ...] = ()
     """The same counts as autograd shows them, for a loop that calls `backward()` without the framework."""
+    _passes_of_a_batch: frozenset[int] = frozenset()
+    """How many have followed a batch that was fetched by itself."""
     is_mid_step: Callable[[], bool] = staticmethod(lambda: False)
     """Whether other ranks are still accumulating, so that this one must not end the turn."""
     last_rate = 0.0
@@ -104,10 +107,10 @@ class DrivenOptimizer(Optimizer):
         self._tokens.on_pass = weakref.WeakMethod(cast(DrivenOptimizer, self._unwrapped())._note_pass)
         return sampler
 
-    def _note_pass(self) -> None:
-        cast(Sampler, self._sampler).note_backward()
+    def _note_pass(self) -> int:
         if (one := passes.current()) is not None and not one.is_look:
             self._passes += (self._given,)
+        return cast(Sampler, self._sampler).note_backward()
 
     def weigh(self, count: torch.Tensor | float) -> None:
         """Takes the place of `step(weight=...)`: says how many things this batch's loss is the mean of."""
@@ -126,7 +129,7 @@ class DrivenOptimizer(Optimizer):
         self.last_rate = self.param_groups[0]["lr"]
         # A batch may have several backward passes. If one has none, the sampler raises.
         given, losses = [at for at, _ in self._backwards] or self._passes, [it for _, it in self._backwards]
-        batches = min(len(given), self._given) or self._given
+        batches = self._batches_with_passes(given) or self._given
         if 0 < (cleared := self._tokens.cleared_passes - self._cleared_passes) < len(given):
             # The loop has thrown gradients away. Their batches go too, but for one that has had another pass.
             losses, lost = losses[cleared:], min(cleared, given[cleared] - 1)
@@ -152,6 +155,13 @@ class DrivenOptimizer(Optimizer):
 
     # Or PyTorch would run the step's hooks twice.
     vars(step)["hooked"] = True
+
+    def _batches_with_passes(self, given: Sequence[int]) -> int:
+        """A loop that fetches several batches first makes all their passes after the last, and so more than usual."""
+        passes_after = Counter(given)
+        self._passes_of_a_batch |= {it for at, it in passes_after.items() if at == 1 or at - 1 in passes_after}
+        are_usual = all(it in self._passes_of_a_batch for it in passes_after.values())
+        return min(len(passes_after) if are_usual else len(given), self._given)
 
     def skip(self, batches: int | None = None) -> None:
         """Leaves out all batches since the last step."""

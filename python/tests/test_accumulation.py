@@ -1,0 +1,94 @@
+"""A step whose batches are accumulated by hand, or shared among ranks, is a mean over the rows that it names."""
+
+import pytest
+import swarmstep
+import torch
+from dry_optimizer import DryOptimizer
+from test_spellings import entropy
+from test_tokens import LENGTHS, OwnCausal, assert_matches, batches, begin
+from test_weighing import count
+
+PAIRS = (LENGTHS[:, 0] == 2).nonzero()[:, 0]
+"""Rows with two labels each."""
+
+
+@pytest.mark.parametrize("calls", [("zero_grad", "skip"), ("skip", "zero_grad"), ("the model's", "skip")])
+def test_batches_whose_gradients_were_cleared_beside_a_skip_do_not_count(office, calls):
+    model, reference, optimizer = begin(office, OwnCausal)
+    accumulated = 0
+    for number, rows in enumerate(batches(optimizer, 2)):
+        if number % 7 == 5:
+            for name in calls:
+                getattr(optimizer, name, model.zero_grad)()
+            continue
+        (entropy(model, rows) / 3).backward()
+        if (accumulated := (accumulated + 1) % 3) == 0:
+            optimizer.step(batches=3)
+            if optimizer.epoch >= 2:
+                break
+    assert_matches(model, reference, optimizer, entropy)
+
+
+@pytest.mark.parametrize("is_summed", [False, True])
+def test_they_do_if_their_passes_are_made_again(office, is_summed):
+    model, reference, optimizer = begin(office, OwnCausal)
+    loader = batches(optimizer, 2)
+    while optimizer.epoch < 2:
+        kept = []
+        for _ in range(3):
+            kept.append(next(loader))
+            entropy(model, kept[-1]).backward()
+        optimizer.zero_grad()
+        for rows in [torch.cat(kept)] if is_summed else kept:
+            (entropy(model, rows) * len(rows) / 6).backward()
+        optimizer.step(batches=3)
+        assert "no_gradient" not in optimizer.status()["drop_reasons"]
+    assert_matches(model, reference, optimizer, entropy)
+
+
+@pytest.mark.parametrize("mends", [False, True])
+def test_a_short_step_counts_as_fully_as_any_other(office, mends):
+    model, reference, optimizer = begin(office, OwnCausal)
+    loader, sizes = batches(optimizer, 2), iter([4, 1, 3, 2] * 9)
+    while optimizer.epoch < 2:
+        for _ in range(size := next(sizes)):
+            (entropy(model, next(loader)) / 4).backward()
+        if mends:
+            model.table.weight.grad *= 4 / size
+        optimizer.step(batches=size)
+    assert_matches(model, reference, optimizer, entropy)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("values", [lambda it: it, lambda it: it @ torch.eye(it.shape[1])], ids=["labels", "others"])
+def test_counts_that_are_equal_by_chance_are_not_taken_for_the_steps_total(values, is_shared):
+    with DryOptimizer(model := OwnCausal()) as optimizer:
+        for rows in PAIRS[:4].split(2):
+            (values(entropy(model, rows, "none")).sum() / count(PAIRS[:4] if is_shared else rows)).backward()
+        model.table.weight.grad /= 1 if is_shared else 2
+        assert optimizer.step(samples=4, batches=2) == 8
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+def test_a_rank_that_divides_by_all_ranks_labels_weighs_by_its_share_of_them(passes):
+    with DryOptimizer(model := OwnCausal(), ranks=2) as optimizer:
+        for rows in PAIRS[:4].chunk(passes):
+            (entropy(model, rows, "sum") / torch.tensor(30) * 2).backward()
+        assert optimizer.step(samples=4, batches=passes) == 15
+
+
+def test_one_that_only_doubles_its_own_mean_does_not():
+    with DryOptimizer(model := OwnCausal(), ranks=2) as optimizer:
+        (entropy(model, PAIRS[:4], "sum") / count(PAIRS[:4]) * 2).backward()
+        assert optimizer.step(samples=4) == 8
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_a_mean_that_the_loop_has_weighed_by_its_labels_is_refused(ranks, passes):
+    with DryOptimizer(model := OwnCausal(), ranks) as optimizer, pytest.raises(swarmstep.WeightError):
+        for rows in torch.arange(32).split(4):
+            total = 50 if ranks == 1 else (count(rows) + count(rows + 32)) / 2
+            for part in rows.chunk(passes):
+                (entropy(model, part) * count(part) / total).backward()
+            optimizer.step(samples=4, batches=passes)
