@@ -137,6 +137,7 @@ class DistributedOptimizer(Optimizer):
     def close(self) -> None:
         """Leaves as `Optimizer.close` does. A wrapper that is made from now on averages as usual."""
         self._ranks.close()
+        self._meetings.close()
         super().close()
 
     def _on_failure(self, error: BaseException) -> None:

@@ -8,12 +8,14 @@ import ctypes
 import functools
 import pickle
 import secrets
+import threading
 import time
+import weakref
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from enum import IntEnum, auto
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 
@@ -25,6 +27,8 @@ _PATIENCE = timedelta(days=20)
 _POLL = timedelta(seconds=0.1)
 _SIGNALS_SPREAD_S = 1.0
 """A launcher has passed a signal on to all ranks in this time."""
+DEADLOCK_S = 20.0
+"""A collective call that another rank is ahead by for so long is not one that it has merely begun."""
 _HELD = b"held"
 
 _Value = TypeVar("_Value")
@@ -55,6 +59,8 @@ class Meetings:
         self._arrival: Any = None
         self._known_error: BaseException | None = None
         self._held_at = time.monotonic()
+        self._calls = _Calls(self._store, f"swarmstep/{self._name}/calls")
+        self.close = weakref.finalize(self, self._calls.close)
         signals.note_interrupts()
 
     def meet(self, purpose: Purpose, own: _Value, work: Callable[[list[_Value]], object] = len) -> bool:
@@ -91,6 +97,9 @@ class Meetings:
     def sharing_errors(self) -> Iterator[None]:
         try:
             yield
+        except GeneratorExit:
+            # A signal came just as the block began or ended. This is only its collection, maybe as Python ends.
+            raise
         except BaseException as error:
             self.call_off(error)
             raise
@@ -109,7 +118,10 @@ class Meetings:
             decisions.append(self._decide(error))
             if decisions == [_HELD]:
                 self._held_at, self._known_error = time.monotonic(), None
-                attend()
+                try:
+                    attend()
+                finally:
+                    self._calls.restart(self._number)
                 if dist.get_rank() == 0:
                     self._store.delete_key(self._key(number))
 
@@ -134,6 +146,7 @@ class Meetings:
 
     def _await_others(self) -> None:
         """Returns early if the meeting has been decided. Raises if a rank's process has ended without that."""
+        level_at = time.monotonic()
         while True:
             is_over = self._arrival.is_completed()
             try:
@@ -144,6 +157,14 @@ class Meetings:
                     return
                 if is_over:
                     raise
+            if (rank := self._calls.rank_ahead()) is None:
+                level_at = time.monotonic()
+            elif time.monotonic() - level_at > DEADLOCK_S:
+                raise SwarmstepError(
+                    f"this rank waits for the others to draw a batch or take a step with it, and rank {rank} waits for "
+                    "it in a collective call: every rank must read the training loader alike. To look at a batch on "
+                    "one rank, take it from the data set"
+                )
 
     def _decide(self, error: BaseException | None) -> bytes:
         """Proposes to hold the meeting, or to call it off for `error`. The first proposal of any rank stands."""
@@ -156,6 +177,7 @@ class Meetings:
             # The others may never come. The group must then outlast the program, as its destructor would wait for them.
             ctypes.pythonapi.Py_IncRef(ctypes.py_object(self._group))
         self._number, self._arrival = self._number + 1, None
+        self._calls.restart(self._number)
         return decision
 
     def _heed(self, error: BaseException) -> None:
@@ -170,6 +192,55 @@ class Meetings:
     def _raise(self, error: BaseException) -> None:
         self._known_error = error
         raise error
+
+
+class _Calls:
+    """Tells the other ranks how many collective calls this one has begun since the last meeting.
+
+    That takes a thread, since the loop's own may be waiting in one.
+    """
+
+    def __init__(self, store: Any, prefix: str) -> None:
+        self._store, self._keys = store, [f"{prefix}/{rank}" for rank in range(dist.get_world_size())]
+        self._is_closed = threading.Event()
+        self.restart(0)
+        self._thread = threading.Thread(target=self._post, args=[dist.get_rank()], name="swarmstep-calls", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._is_closed.set()
+        # A thread that is inside PyTorch when the interpreter ends would abort the process.
+        if self._thread is not threading.current_thread():
+            self._thread.join(_SIGNALS_SPREAD_S)
+
+    def restart(self, meeting: int) -> None:
+        self._start = meeting, self._total()
+
+    def rank_ahead(self) -> int | None:
+        meeting, calls = self._count()
+        for rank, key in enumerate(self._keys):
+            if self._store.check([key]) and (meeting, calls) < pickle.loads(self._store.get(key)) < (meeting + 1,):
+                return rank
+        return None
+
+    def _total(self) -> int:
+        # Some backends do not count them, and the job may have ended.
+        with suppress(RuntimeError, AttributeError):
+            return int(cast(Any, dist.GroupMember.WORLD)._get_sequence_number_for_group())
+        return 0
+
+    def _count(self) -> tuple[int, int]:
+        meeting, before = self._start
+        return meeting, self._total() - before
+
+    def _post(self, rank: int) -> None:
+        last = posted = None
+        with suppress(RuntimeError):
+            while not self._is_closed.wait(DEADLOCK_S / 10):
+                # A loop that gets on has nothing to tell.
+                if posted != (count := self._count()) == last and count[1] > 0:
+                    self._store.set(self._keys[rank], pickle.dumps(posted := count))
+                last = count
 
 
 def _packed(error: BaseException) -> bytes:

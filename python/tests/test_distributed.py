@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 import warnings
 from pathlib import Path
 
@@ -12,6 +13,7 @@ import test_frameworks
 import torch
 import torch.distributed as dist
 from runs import ON_LOOPBACK, PATIENCE_S, wait_until
+from swarmstep import meetings
 from test_frameworks import BATCH, DATA, Job, assert_is_sgd, begin, llama
 from torch.utils.data import DataLoader
 
@@ -164,6 +166,31 @@ def with_a_late_all_reduce_of_one_tensor(job):
     sys.exit(0)
 
 
+def with_one_ranks_look(job):
+    """A slow rank is waited for. One that waits in a collective call is not."""
+    meetings.DEADLOCK_S = 1
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH))
+    dist.barrier()
+    time.sleep(2 * dist.get_rank())
+    next(iter(loader))
+    if dist.get_rank() == 0:
+        with pytest.raises(swarmstep.SwarmstepError, match="rank 1 waits for it in a collective call"):
+            next(iter(loader))
+    dist.barrier()
+    sys.exit(0)
+
+
+def with_a_block_that_a_signal_has_left_open(job):
+    """A handler may raise just as a `with` block ends. Its manager is then closed only when it is collected."""
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    if dist.get_rank() == 0:
+        optimizer._meetings.sharing_errors().__enter__()
+    optimizer.skip()
+    dist.barrier()
+    sys.exit(0)
+
+
 def with_an_interrupted_wait(job):
     """Rank 0 never comes to the step. Rank 1 is interrupted as it waits there, and can exit."""
     signal.signal(signal.SIGALRM, signal.default_int_handler)
@@ -249,6 +276,17 @@ def test_a_load_that_fails_on_one_rank_or_a_loop_that_mixes_gradients_raises_on_
 def test_a_rank_that_clips_by_hand_raises_on_all(office, monkeypatch):
     begin(office)
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_one_rank_that_clips")] == [0, 0]
+
+
+def test_a_batch_that_one_rank_draws_alone_is_refused(office, monkeypatch):
+    begin(office)
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_one_ranks_look")] == [0, 0]
+
+
+def test_collecting_garbage_calls_no_meeting_off(office, monkeypatch):
+    begin(office)
+    ranks = start(office, monkeypatch, "with_a_block_that_a_signal_has_left_open")
+    assert [rank.wait(PATIENCE_S) for rank in ranks] == [0, 0]
 
 
 def test_a_rank_that_waits_for_another_can_be_interrupted_and_exit(office, monkeypatch):
