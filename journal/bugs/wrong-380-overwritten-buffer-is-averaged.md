@@ -26,7 +26,8 @@ While the old rows are all alike, as zeros are, no share can be measured.
 ## Cost, and what is left
 
 A buffer that begins as zeros looks exactly like a moving average of noise until an epoch has put values into it, so its first epochs are averaged. With eight batches an epoch, one of 32 by 16 values was refused after a median of 54 batches. One of which a batch changes under 16 values is never refused.
-A cumulative mean of noise, or a codebook that the first batch fills, is refused too unless it begins as zeros, since every batch of the first epoch overwrites it. Each changed buffer outside a norm layer costs a few more passes on the processor.
+Every batch of the first epoch overwrites a cumulative mean too. It is accepted if a buffer beside it counts the samples (`test_nor_is_a_mean_over_all_samples_so_far`). A count of batches looks like a flag, so with that it must be listed.
+A codebook that the first batch fills stays refused on purpose: the mean of many batches' samples would be a collapsed one. The error says to run a batch before `save_weights`. Each changed buffer outside a norm layer costs a few more passes on the processor.
 
 ## Attacks
 

@@ -118,7 +118,7 @@ class AveragedBuffers:
                     "writes there: have the organiser list it under `unshared_buffers`, so that each peer keeps its own"
                 )
 
-    def refuse_overwritten(self) -> None:
+    def refuse_overwritten(self, samples: int) -> None:
         for it in self._unlisted():
             # Values that are not sound are not pending.
             if it.place.offset not in self._changed or it.pending is None:
@@ -126,14 +126,24 @@ class AveragedBuffers:
             # A history has one figure of each batch, and the mean of those is of use.
             if queues.has_moved_along(it.change(), 1):
                 continue
+            # A mean over all samples so far is the batch's own, until the state has counted some.
+            if any(
+                self._begins_to_count(other, samples) for other in self._buffers if other.slot.owner is it.slot.owner
+            ):
+                continue
             old = it.loaded()
             new = it.pending if it.values().is_floating_point() else np.rint(it.pending - it.state()) + old
             if it.overwrites.holds_samples(old, new):
                 raise ModelMismatchError(
                     f"batches overwrite the buffer {it.place.name} with unrelated values, such as samples or noise, "
                     "whose mean is like none of them: have the organiser list it under `unshared_buffers`, so that "
-                    "each peer keeps its own, or under `averaged` if the mean is wanted"
+                    "each peer keeps its own, or under `averaged` if the mean is wanted. If only the first batch "
+                    "sets it, the organiser must run one before save_weights"
                 )
+
+    def _begins_to_count(self, buffer: "_Buffer", samples: int) -> bool:
+        counted = self._changed.get(buffer.place.offset, np.zeros(0))
+        return samples > 1 and counted.size == 1 and counted.item() == samples and not buffer.state().any()
 
     def _possible_queues(self) -> list["_Buffer"]:
         return [it for it in self._outside_norms() if it.slot.kind != "parameter"]

@@ -175,7 +175,7 @@ class LocalModel:
                 stacklevel=5,
             )
         if self._run.first_version >= 3002:
-            self._averaged.refuse_overwritten()
+            self._averaged.refuse_overwritten(samples)
         epochs = min(turn.tag - turn.epoch, 1 + self._run.staleness)
         return self._averaged.changes(1.0 / scale, samples, turn.target, epochs) if scale else Changes([], 1.0)
 

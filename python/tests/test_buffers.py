@@ -637,6 +637,19 @@ def test_nor_is_one_that_has_as_many_rows_as_a_batch(office):
     assert write_and_step(office, torch.zeros(BATCH, 6), lambda it: it.lerp_(torch.randn_like(it), 0.1), 20).kept.any()
 
 
+def test_nor_is_a_mean_over_all_samples_so_far(office):
+    model = nn.Linear(2, 1)
+    model.register_buffer("mean", torch.ones(16, 6).cumsum(0))
+    model.register_buffer("seen", torch.tensor(0))
+    office.init(model, target_samples=16 * BATCH)
+    optimizer = office.first(model)
+    while optimizer.epoch < 2:
+        model.seen += BATCH
+        model.mean.lerp_(torch.randn(16, 6), BATCH / int(model.seen))
+        any_step(model, optimizer, BATCH)
+    assert model.mean.abs().mean() < 0.5
+
+
 def test_nor_is_a_history_of_each_batchs_largest_value(office):
     def roll(kept):
         kept.copy_(torch.cat([torch.randn(64).max()[None], kept[:-1]]))
