@@ -10,6 +10,7 @@ WRONG 110 to 121 all came of it. The tests had one peer, where a wrong weight ca
 | `passes.py` | Intercepts each backward pass |
 | `means.py` | Reads its loss as a sum of terms, each with a count. The gradient that reaches a term is its coefficient |
 | `compiled.py` | Puts an operator behind each reduction of a graph before that is compiled, which reports the same terms |
+| `products.py` | Sums up what a term's values were multiplied by |
 | `calls.py` | Marks the losses of modules that are given labels |
 | `weighing.py` | Decides the weight, or refuses |
 | `tokens.py`, `corrections.py` | Keep account of a step's passes, and turn a mean of means into the mean over all labels |
@@ -33,7 +34,7 @@ For each, one padded row and an accumulation of two and three rows were weighed,
 
 ## What it rests on
 
-`_engine_run_backward`, `OutputGraph.call_user_compiler` and the saved values of autograd's nodes are private to PyTorch. The tests pass on 2.16. Those of compiled code and `test_weighing.py` also pass on 2.8 but for one: there a fused loss in compiled code is refused even if its class is causal. No other version was tried.
+`_engine_run_backward`, `OutputGraph.call_user_compiler` and the saved values of autograd's nodes are private to PyTorch. The tests pass on 2.16. Those of weights, buffers, ranks and connectors also pass on 2.8, but for one in which that version's own `DistributedDataParallel` cannot send a complex buffer. No other version was tried.
 
 ## What it cannot see
 

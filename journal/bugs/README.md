@@ -203,6 +203,11 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md) | a busy loop that is cut off is told of an end that has been taken back | **open** |
 | [WRONG 521](wrong-521-export-trusts-a-voter-in-doubt.md) | `export` trusts a voter that is in doubt | **open** |
 | [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md) | a forced order puts in force an amendment that was never pasted | **open** |
+| [WRONG 640](wrong-640-all-ranks-count-weighs-on-each.md) | a sum over all ranks' tokens weighed once for each rank | fixed |
+| [WRONG 641](wrong-641-cleared-batches-count.md) | batches counted though `zero_grad()` had cleared their gradients | fixed |
+| [WRONG 642](wrong-642-mean-times-its-share.md) | a mean that the loop multiplied by its tokens weighed by them again | fixed |
+| [WRONG 643](wrong-643-short-steps-shrink.md) | a short step shrank if the loop accumulated by hand | fixed |
+| [WRONG 644](wrong-644-equal-counts-taken-for-a-total.md) | counts that were equal by chance were taken for their step's total | fixed |
 
 ## Security holes
 
@@ -331,6 +336,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
 | [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | **open** |
 | [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | **open** |
+| [HANG 645](hang-645-one-rank-draws-alone.md) | a job hung if one rank alone looked at a training batch | fixed |
+| [HANG 646](hang-646-rank-hangs-as-python-ends.md) | after SIGTERM to `torchrun`, rank 0 often never exited | fixed |
 | [HANG 670](hang-670-fitful-trainers-skip-epochs.md) | trainers of an uneven pace stalled for 40 s, and the epoch was skipped | fixed |
 
 ## Other broken promises

@@ -17,4 +17,4 @@ A fork inherits the node's heap, and keeps each old page as the node overwrites 
 
 ## What is left
 
-Map chunks and sums so that a fork does not inherit them.
+Map chunks and sums so that a fork does not inherit them. The allocator alone cannot do that safely: it does not know which blocks a child may still read, and marking each would use up the kernel's count of mappings.

@@ -36,8 +36,9 @@ A loop that multiplies its whole loss by a changing number must now give `weight
 ## Attacks
 
 An independent test found that the fix refused mixup with any loss but a plain cross-entropy. A pair of terms whose scales keep their sum is now accepted (`test_mixup_may_have_any_loss`).
-Normalised weights went unnoticed behind `where`, `masked_fill` or a selection, and updates were 3 to 23% off. Those are now refused. [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) has the spellings that still hide a count.
+Normalised weights went unnoticed behind `where`, `masked_fill` or a selection, and updates were 3 to 23% off. Those are now refused. [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) has further spellings.
 
-Some sound loops stay refused until they give `weight`: those with a term and a factor for each row, and those whose weights are normalised for each row, but are flattened, transposed or of a single row.
+It also refused sound loops with a term and a factor for each row, and weights that are normalised for each row and then flattened or transposed. Those are now accepted (`test_products.py`).
+With such factors in a batch of one or two rows, or such weights in a batch of one, a loop must still give `weight`: a count would look the same.
 
 Of some 580 transformers classes that could be built small, only two were refused. Both are for masked images, and had masks of changing size. Six peft methods and eight other set-ups were exact under the connectors, with accumulation.

@@ -14,16 +14,17 @@ The connector knew only of the passes that went through the framework's own call
 ## Fix
 
 It then goes by the passes that autograd shows. A step with fewer passes than batches raises, and a batch that was thrown away does not count.
+It also notes how many passes follow a batch that was fetched by itself. If no more than that follow several batches, one was left out, and the step raises.
 
 ## Tests
 
-`python/tests/test_users_parts.py`: `test_a_batch_that_had_no_backward_pass_is_refused`, whose case with two passes is expected to fail, and `test_a_batch_that_is_thrown_away_after_a_plain_backward_pass_does_not_count`.
+`python/tests/test_users_parts.py`: `test_a_batch_that_had_no_backward_pass_is_refused`, whose case with two passes is expected to fail, `test_so_it_is_among_several_passes_once_the_loop_has_shown_how_many_a_batch_has`, and `test_a_batch_that_is_thrown_away_after_a_plain_backward_pass_does_not_count`.
 
 ## Cost, and what is left
 
 A loop that adds several batches' losses before one `loss.backward()` is now refused, as it already was with `accelerator.backward`.
 
-A loop that makes several passes for each batch, and leaves a batch out without `skip()`, still has those rows counted. It draws two batches and then makes two passes, and so does a sound loop that fetches a step's batches first.
+A loop that makes several passes for each batch, and leaves a batch out without `skip()`, still has those rows counted until some batch has come by itself. It draws two batches and then makes two passes, and so does a sound loop that fetches a step's batches first.
 
 ## Attacks
 

@@ -15,18 +15,32 @@ An edit through `.data` is noticed. See [the design](../batch-weights.md).
 
 `python/tests/test_hidden_counts.py` and `test_swapped_weights.py` show these. Edits that are harmless but neither masks nor factors, such as a decay that is added by hand, now need `step(weight=N)`.
 
+## Clipping by hand
+
+Clipping went unnoticed in a hook, in one of several ranks, beside `weight=`, on what `autograd.grad` returned, and before a further pass. So did zeroing each batch's smallest values. Updates were 17 to 79% off.
+
+`hand_clipping.py` now samples each gradient as autograd makes it, ahead of all hooks, and compares that with `.grad` at each further pass and at the step. It refuses two things: a factor for a whole tensor that goes up and down twice, and factors that change and go by each value's size.
+Refusing every other edit there too was considered. It would have taken centring, projections and decays in hooks, which are sound, and left no way out beside `weight=`.
+
+`python/tests/test_hand_clipping.py` crosses five kinds of clipping, which all passed unnoticed before, and fourteen harmless edits with five places. Clipping by value is refused in the third step, and clipping by norm in about the tenth.
+The cost is one small copy for each parameter and pass, in the steps that are looked at.
+
+## Counts in products
+
+`products.py` sums up what a loss's values were multiplied by, for compiled code too. It now reads divisors that keep their dimensions, `dot` and `einsum`, and weights of any constant sum. Beside a term that is not linear, such a count brings the warning that no weight is exact.
+A cross-entropy times `mask.mean()` is [WRONG 642](wrong-642-mean-times-its-share.md). A sum of CTC losses is refused unless the loop divides it or its gradient.
+
+`python/tests/test_products.py` has these, and their sound likes. The weights of a single row that add up to 1 cannot be told from a batch's, so they are now refused in a `dot` and in compiled code too.
+
 ## What is left
 
 | the loop | cause | warned of? |
 | --- | --- | --- |
-| It clips in a hook, in one of several ranks, or beside `weight=` | A hook runs before the values are kept, ranks may add up their gradients, and `weight` hands in what the loop made | no |
-| Its mean is a product with normalised weights in compiled code, or it replays a graph from before the optimizer in a model with no `Embedding` | Autograd shows neither | no |
-| It clips what `autograd.grad` returned, clips before a further pass, or zeroes each batch's smallest values | Values are kept only after the last `backward()`, and a zero is taken for a mask. Updates were 17 to 79% off | no |
-| Its count keeps its dimensions, is in a `dot`, in weights that add up to another constant than 1, or in a cross-entropy times `mask.mean()`. Or it hides beside a term that is not linear | The scales that are compared leave these out. Updates were 6 to 16% off | no |
-| Its model is for CTC, with `ctc_loss_reduction="sum"`, which is transformers' default | Such a model is taken to average over rows, so the gradient is too large by the batch's size | no |
+| In a hook, between passes or beside `weight=`, it clips only row by row, or only tensors of under four values. Or it clips an activation's gradient | That looks like the sound edits. Activations are not watched | no |
+| It replays a graph from before the optimizer, of a mean over tokens, in a model with no `Embedding` | Autograd shows nothing of it, and most such models are sound | no |
 | It undoes a small edit through an array or a `.data` from before the optimizer | Only a full comparison at every step would show it | no |
 | Its loss adds means over different counts | A batch has one weight, and an exact gradient would need a sum for each term | yes |
 
 ## Tests
 
-`python/tests/test_known_issues.py` has an expected failure for each row.
+`python/tests/test_known_issues.py` has an expected failure for each row but the graph's.

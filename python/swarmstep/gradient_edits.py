@@ -24,15 +24,12 @@ class Probe:
         self._parameters = parameters
         # The stride is odd, or all might lie in one column.
         self._ranges = [range(0, it.numel(), it.numel() // SAMPLED_VALUES | 1) for it in parameters]
-        self._places: dict[tuple[range, torch.device], Tensor] = {}
 
     def take(self, at: int, gradient: Tensor) -> Tensor:
         """A sparse one gives zeros."""
         if gradient.layout != torch.strided:
             return self._zeros(at)
-        if (key := (places := self._ranges[at], gradient.device)) not in self._places:
-            self._places[key] = torch.arange(0, places.stop, places.step, device=gradient.device)
-        return gradient.detach().reshape(-1).index_select(0, self._places[key]).real
+        return gradient.detach().reshape(-1)[:: self._ranges[at].step].clone().real
 
     def gradients(self) -> dict[int, Tensor]:
         return {at: self.take(at, it.grad) for at, it in enumerate(self._parameters) if it.grad is not None}

@@ -54,8 +54,13 @@ class HandClipping:
 
     def factor(self) -> float:
         """What the loop has multiplied most of the last pass's values by, or NaN. Waits for the device."""
-        before, after = (it.cpu().double() for it in self._all_pairs()[-1])
+        before, after = self._all_pairs()[-1]
         return float((after / before)[after != 0].nanmedian())
+
+    def has_additions(self) -> bool:
+        """Whether the gradients have more in them than multiples of what autograd made. Waits for the device."""
+        factors = [(after / before)[after != 0] for before, after in self._all_pairs()]
+        return any(len(it) and not it.max() <= it.min() * (1 + self._probe.precision()[0]) for it in factors)
 
     def is_found(self, weight: float | None, loss_scale: float) -> bool:
         """Takes in a step, to which the loop has given `weight`. Waits for the device."""
@@ -66,8 +71,11 @@ class HandClipping:
             for at, both in enumerate(map(np.stack, zip(*map(self._probe.split, pair), strict=True))):
                 if self._mixed & {(0, at), (number, at)} or not np.isfinite(both).all():
                     continue
-                # Smaller values have lost their precision.
-                old, new = both * ((np.abs(both) >= tiny) | (both == 0)).all(0)
+                # Values that are too small, before or after a division, have lost their precision.
+                sizes = np.abs(both)
+                least = min(1.0, sizes[1].max(initial=0) / (sizes[0].max(initial=0) or 1.0))
+                is_lost = np.where(sizes[1] > 0, sizes.min(0), sizes[0] * least) < tiny
+                old, new = both * ~(is_lost & (sizes[0] > 0))
                 if ((new != 0) & (np.sign(new) != np.sign(old))).any():
                     self._mixed.add((number, at))
                 elif new.any() and ((number, at) in self._evidence or (old != new).any()):
@@ -75,7 +83,8 @@ class HandClipping:
         return is_found
 
     def _all_pairs(self) -> list[tuple[Tensor, Tensor]]:
-        return [*self._pairs, (self._probe.joined(self._expected), self._probe.joined(self._probe.gradients()))]
+        last = self._probe.joined(self._expected), self._probe.joined(self._probe.gradients())
+        return [(before.cpu().double(), after.cpu().double()) for before, after in (*self._pairs, last)]
 
 
 class _Evidence:

@@ -282,9 +282,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         has_lost = self._sampler is not None and self._tokens.has_lost(self._sampler.first_taken)
         self._steps += 1
         may_wait = card is None or self._steps % STEPS_BETWEEN_CHECKS == 0
-        weighing = self._weigh(used, batches, mean_loss, may_wait) if weight is None and used and not has_lost else None
         if used and may_wait and not self._ranks.may_add_gradients():
             self._tokens.refuse_clipping(weight, _loss_scale())
+        weighing = self._weigh(used, batches, mean_loss, may_wait) if weight is None and used and not has_lost else None
         self._tokens.will_wait = card is None or (self._steps + 1) % STEPS_BETWEEN_CHECKS == 0
         if weighing:
             scale *= weighing.scale

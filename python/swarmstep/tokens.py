@@ -53,6 +53,7 @@ class Tokens:
         self._passes: list[Pass] = []
         # The loop's latest batch at the last pass that was cleared.
         self._cleared_batch = 0
+        self._puts_back = False
         self.will_wait = True
         """Whether the next step is expected to wait for the device. Only then is the loop watched for edits."""
         self._edits = GradientEdits(probe := Probe(parameters))
@@ -110,13 +111,21 @@ class Tokens:
 
     def has_lost(self, batch: int) -> bool:
         """Whether gradients were cleared after the loop got the batch of this number, and it then went on to others."""
-        return bool(self._passes) and 0 < batch <= self._cleared_batch < self._passes[0].latest_batch
+        if not (self._passes and 0 < batch <= self._cleared_batch < self._passes[0].latest_batch):
+            return False
+        # The loop may have kept them elsewhere, and put them back.
+        if self.will_wait:
+            self._puts_back = self._clipping.has_additions()
+        return not self._puts_back
 
     def refuse_clipping(self, weight: Count | None, loss_scale: Count) -> None:
-        """Raises if the loop is seen to clip by hand. `weight` is one that it has given. Waits for the device."""
+        """Raises if the loop is seen to clip by hand. `weight` is one that it has given.
+
+        It waits for the device, and must come before `weigh`, which may change the gradients.
+        """
         if not self.will_wait or not (ours := self._passes or self._looks) or not 0 < float(loss_scale) < math.inf:
             return
-        stated = [float(it) for it in (weight, *(it.stated for it in ours)) if it is not None]
+        stated = [float(it) for it in (weight, self.stated, *(it.stated for it in ours)) if it is not None]
         clipping = self._clipping if self._passes else self._clipping_of_looks
         if clipping.is_found(sum(stated) if 0 < sum(stated) < math.inf else None, float(loss_scale)):
             raise WeightError(

@@ -205,12 +205,17 @@ class Weigher:
         terms = [it for share in shares for it in share.leads]
         if step.ranks == 1 or not all(it.kind in (Kind.DIVIDED_SUM, Kind.HIDDEN) for it in terms):
             return
-        coefficients = [_coefficient(it) * step.shortfall / (float(step.loss_scale) or math.nan) for it in terms]
-        if not any(
-            are_equal([it, step.ranks], _ROUGH) for it in (sum(coefficients), max(coefficients) / step.shortfall)
-        ):
+        most = max(map(_coefficient, terms)) / (float(step.loss_scale) or math.nan)
+        # Accumulated batches may each have all ranks' count of their own, and then share the factor.
+        passes = len(shares) * step.shortfall
+        if not any(are_equal([most * it, step.ranks], _ROUGH) for it in (1, passes)):
             return
         surpluses = [float(it.count) - float(it.summed) for it in terms]
+        if are_equal([most, 1], _ROUGH) and not self._divides_by_all_ranks:
+            # With as many batches as ranks there is no factor to see, and one count for them all is this rank's.
+            is_one_count = are_equal(float(it.weight) for it in shares)
+            if is_one_count or not any(it >= 1 for it in surpluses):
+                return
         is_own = all(abs(it) < 1 for it in surpluses)
         has_items = all(it.call and it.call.has_items for it in terms)
         self._divides_by_all_ranks |= any(it >= 1 for it in surpluses) or (has_items and not is_own)
@@ -457,7 +462,7 @@ class Weigher:
             warnings.warn(
                 "the loss adds means over different numbers of labels, and a batch has only one weight: as under any "
                 "accumulation, the gradient differs from one large batch's, the more so the smaller the batches are",
-                stacklevel=10,
+                stacklevel=11,
             )
 
 

@@ -22,9 +22,9 @@ class DryOptimizer:
     def step(self, samples, weight=None, batches=1):
         """Gives the batch's weight."""
         step, found = Step([samples], batches, True, False, 1.0, 1.0, ranks=self._ranks), weight
+        self._tokens.refuse_clipping(weight, 1.0)
         if weight is None:
             found = self._tokens.weigh(step, None, self._gradients).weight
-        self._tokens.refuse_clipping(weight, 1.0)
         self._tokens.clear()
         self._gradients.clear()
         return samples if found is None else float(found)

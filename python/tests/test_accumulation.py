@@ -46,6 +46,21 @@ def test_they_do_if_their_passes_are_made_again(office, is_summed):
     assert_matches(model, reference, optimizer, entropy)
 
 
+def test_or_if_the_loop_has_kept_their_gradients_elsewhere(office):
+    model, reference, optimizer = begin(office, OwnCausal)
+    loader = batches(optimizer, 2)
+    while optimizer.epoch < 2:
+        total, labels = 0, 0
+        for _ in range(3):
+            optimizer.zero_grad()
+            entropy(model, rows := next(loader), "sum").backward()
+            total, labels = total + model.table.weight.grad, labels + count(rows)
+        model.table.weight.grad = total / labels
+        optimizer.step(batches=3, weight=labels)
+        assert "no_gradient" not in optimizer.status()["drop_reasons"]
+    assert_matches(model, reference, optimizer, entropy)
+
+
 @pytest.mark.parametrize("mends", [False, True])
 def test_a_short_step_counts_as_fully_as_any_other(office, mends):
     model, reference, optimizer = begin(office, OwnCausal)
@@ -75,6 +90,15 @@ def test_a_rank_that_divides_by_all_ranks_labels_weighs_by_its_share_of_them(pas
         for rows in PAIRS[:4].chunk(passes):
             (entropy(model, rows, "sum") / torch.tensor(30) * 2).backward()
         assert optimizer.step(samples=4, batches=passes) == 15
+
+
+@pytest.mark.parametrize(("divisors", "weight"), [((8, 8), 8), ((4, 4), 8), ((9, 11), 10)])
+def test_as_many_batches_as_ranks_are_not_taken_for_a_factor(divisors, weight):
+    with DryOptimizer(model := OwnCausal(), ranks=2) as optimizer:
+        for rows, divisor in zip(PAIRS[:4].chunk(2), divisors, strict=True):
+            (entropy(model, rows, "sum") / torch.tensor(divisor)).backward()
+        model.table.weight.grad /= 2 if divisors == (4, 4) else 1
+        assert optimizer.step(samples=4, batches=2) == weight
 
 
 def test_one_that_only_doubles_its_own_mean_does_not():

@@ -16,6 +16,7 @@ CLIPS = {
 HARMLESS = {
     "not at all": lambda gradient, *_: gradient,
     "divided": lambda gradient, *_: gradient / 3,
+    "divided until some underflow": lambda gradient, *_: gradient / 2**8 / 2**9,
     "masked": lambda gradient, *_: gradient.triu(),
     "masked by turns": lambda gradient, _, number: gradient.triu(number % 5 - 2),
     "masked by the weights": lambda gradient, weights, _: gradient * (weights.abs() > 0.1),
@@ -90,6 +91,17 @@ def test_a_real_optimizer_refuses_it(office, place):
 
     with pytest.raises(swarmstep.WeightError, match="clip_norm"):
         train(place, CLIPS["by norm"], join=join)
+
+
+def test_evening_out_accumulated_batches_is_not_taken_for_clipping(office):
+    torch.manual_seed(0)
+    office.init(experts := nn.ModuleList(nn.Linear(4, 4) for _ in range(2)), target_samples=4096)
+    optimizer = office.first(experts)
+    for _ in range(40):
+        for expert in experts:
+            labels = torch.tensor([1] * int(torch.randint(1, 30, ())))
+            (nn.functional.cross_entropy(expert(torch.randn(len(labels), 4)), labels) / 2).backward()
+        optimizer.step(samples=4, batches=2)
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])

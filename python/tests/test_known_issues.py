@@ -1,10 +1,13 @@
 """Loops and models that still train differently from one process. Each test is expected to fail."""
 
+from contextlib import suppress
+
 import pytest
 import torch
 import transformers
 from runs import KnownIssue
-from swarmstep import edits
+from swarmstep import WeightError, edits
+from test_hand_clipping import in_a_hook, train
 from test_tokens import batches, begin, bert, loss_of, replay
 
 pytestmark = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 60: it differs from one process")
@@ -32,6 +35,12 @@ def test_a_loss_that_adds_means_over_different_counts_has_the_exact_gradient(off
         return loss_of(model, rows, next_sentence_label=torch.as_tensor(rows) % 2)
 
     train_and_compare(office, lambda: bert(transformers.BertForPreTraining), loss)
+
+
+def test_a_hook_that_clips_each_row_of_a_gradient_is_refused():
+    with suppress(WeightError):
+        train(in_a_hook, lambda gradient, *_: gradient.renorm(2, 0, 0.01))
+        raise KnownIssue("it is not refused")
 
 
 def test_a_small_edit_through_an_array_from_before_the_optimizer_costs_its_batch(office, monkeypatch, recwarn):

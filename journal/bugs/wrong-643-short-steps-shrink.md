@@ -1,0 +1,24 @@
+# WRONG 643: a short step shrank if the loop accumulated by hand
+
+**Fixed.** It counts as fully as a whole one.
+
+## How it showed
+
+An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/wrong_643_accelerate_by_hand_shrinks_short_steps.py).
+An accelerate loop called `accelerator.backward(loss / 4)`. A step that `skip()` or the end of a pass had cut short had only a part of its gradient, and updates were up to 34% off.
+
+## Cause
+
+Only the framework's own divisor was made up for.
+
+## Fix
+
+Once a step of N batches has had each loss divided by N, a shorter one with that coefficient is scaled up, in any loop. If the loop has itself scaled the gradient up, it is left alone.
+
+## Tests
+
+`test_a_short_step_counts_as_fully_as_any_other`, in `python/tests/test_accumulation.py`, which failed before.
+
+## Cost
+
+A short step is dropped if it is not known how the loop has scaled its gradient, as on a graphics card in most steps. One that comes before any whole step counts as the loop made it, as it would in one process.
