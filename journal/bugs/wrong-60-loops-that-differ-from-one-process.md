@@ -32,6 +32,8 @@ A cross-entropy times `mask.mean()` is [WRONG 642](wrong-642-mean-times-its-shar
 
 `python/tests/test_products.py` has these, and their sound likes. The weights of a single row that add up to 1 cannot be told from a batch's, so they are now refused in a `dot` and in compiled code too.
 
+75 classes of transformers, for text, images, sound and time series, each took eight steps plainly, with accumulation, and under autocast. Only CTC's sum was refused, once a false alarm on a mixture of experts had been mended.
+
 ## What is left
 
 | the loop | cause | warned of? |

@@ -14,10 +14,11 @@ Only a factor of exactly the tokens over the rows was refused, and only in a ste
 ## Fix
 
 A step's count over its coefficient is what the loop has really divided by. It is refused if that stays the same, or the same share of the places, through four different coefficients. On several ranks it is also refused if that, times the ranks, is a whole number through six.
+A loop that multiplies each mean by its count, and then divides the gradient by their sum, is sound. It was exact at 31daad28 and refused at aca1f257, and is now exact again.
 
 ## Tests
 
-`test_a_mean_that_the_loop_has_weighed_by_its_labels_is_refused`, in `python/tests/test_accumulation.py`, which failed before.
+`test_a_mean_that_the_loop_has_weighed_by_its_labels_is_refused`, in `python/tests/test_accumulation.py`, which failed before. So did `test_unless_it_then_divides_the_gradient_by_them_all`.
 
 ## Cost
 

@@ -65,8 +65,11 @@ class GradientEdits:
         """A backward pass has ended. Waits for no device."""
         self._values = self._probe.joined(self._probe.gradients())
 
-    def differ(self, kind: object, loss_scale: float) -> bool:
-        """Whether the loop has treated a value otherwise than in an earlier step of this kind. Waits for the device."""
+    def differ(self, kind: object, loss_scale: float, count: float) -> bool:
+        """Whether the loop has treated a value otherwise than in an earlier step of this kind. Waits for the device.
+
+        Its losses are a sum over `count` labels, by which it may have divided. That is 1 if they are a mean.
+        """
         tolerance, tiny = self._probe.precision()
         before, after = self._values.cpu().double(), self._probe.joined(self._probe.gradients()).cpu().double()
         factors = after / before
@@ -75,8 +78,9 @@ class GradientEdits:
         # A GradScaler's scale changes, and the loop may or may not have divided by it.
         factors[(factors * loss_scale - 1).abs() <= tolerance] = 1
         both = torch.stack([factors, factors * loss_scale])
-        earlier = self._factors.pop(kind, both)
-        self._factors[kind] = both.where(earlier.isnan(), earlier)
+        ways = torch.cat([both, both * count])
+        earlier = self._factors.pop(kind, ways)
+        self._factors[kind] = ways.where(earlier.isnan(), earlier)
         if len(self._factors) > _MOST_KINDS:
             del self._factors[next(iter(self._factors))]
-        return bool(((both / earlier - 1).abs() > tolerance).all(0).any())
+        return bool(((ways / earlier - 1).abs() > tolerance).all(0).any())

@@ -148,8 +148,12 @@ class Tokens:
 
     def _check_edits(self, step: Step) -> None:
         kind = len(self._passes), step.batches, sum(step.rows)
-        is_due = step.may_wait and self.will_wait and not step.may_be_mixed
-        if is_due and self._edits.differ(kind, float(step.loss_scale)):
+        if not step.may_wait or not self.will_wait or step.may_be_mixed:
+            return
+        shares, loss_scale = [Share(it) for it in self._passes], float(step.loss_scale)
+        count = sum(float(it.weight) for it in shares)
+        is_sum = count > 0 and are_equal([sum(it.coefficient for it in shares), count * loss_scale])
+        if self._edits.differ(kind, loss_scale, count if is_sum else 1.0):
             self.weigher.refuse(
                 "the loop edits each batch's gradient differently. If it clips, remove that, which would bias the "
                 "result, and have the organiser set clip_norm. To hand in the gradient as it is"

@@ -235,7 +235,9 @@ class Weigher:
             return
         leads = [it for share in shares for it in share.leads]
         coefficient = sum(it.coefficient for it in shares) / (float(step.loss_scale) or math.nan)
-        if not 0 < coefficient < math.inf:
+        if not 0 < coefficient < math.inf or (
+            are_equal([coefficient, count], _ROUGH) and step.has_scaled_gradients_by(1 / count)
+        ):
             return
         divisor, precision = count / coefficient, _precision(leads)
         candidates = [divisor / (it or math.nan) for it in (1, sum(it.places for it in leads))]

@@ -116,3 +116,15 @@ def test_a_mean_that_the_loop_has_weighed_by_its_labels_is_refused(ranks, passes
             for part in rows.chunk(passes):
                 (entropy(model, part) * count(part) / total).backward()
             optimizer.step(samples=4, batches=passes)
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+def test_unless_it_then_divides_the_gradient_by_them_all(office, passes):
+    model, reference, optimizer = begin(office, OwnCausal)
+    loader = batches(optimizer, 2)
+    while optimizer.epoch < 3:
+        for rows in (parts := [next(loader) for _ in range(passes)]):
+            (entropy(model, rows) * count(rows)).backward()
+        model.table.weight.grad /= count(torch.cat(parts))
+        optimizer.step(batches=passes)
+    assert_matches(model, reference, optimizer, entropy)
