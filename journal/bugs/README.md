@@ -208,6 +208,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 642](wrong-642-mean-times-its-share.md) | a mean that the loop multiplied by its tokens weighed by them again | fixed |
 | [WRONG 643](wrong-643-short-steps-shrink.md) | a short step shrank if the loop accumulated by hand | fixed |
 | [WRONG 644](wrong-644-equal-counts-taken-for-a-total.md) | counts that were equal by chance were taken for their step's total | fixed |
+| [WRONG 672](wrong-672-guide-rounds-an-export.md) | the guide's way of loading an export rounded the training away | fixed |
 
 ## Security holes
 
