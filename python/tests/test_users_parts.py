@@ -78,6 +78,12 @@ def test_a_loader_that_keeps_rows_out_or_changes_batches_is_refused(office, prog
         programs.lightning(max_steps=1).fit(Module(Job(office, 0)), loader)
 
 
+def test_so_is_lightnings_overfit_batches(office, programs):
+    begin(office)
+    with pytest.raises(swarmstep.DataSetError, match="overfit_batches"):
+        programs.lightning(max_steps=1, overfit_batches=2).fit(Module(Job(office, 0)), DataLoader(DATA, BATCH))
+
+
 def test_a_trainer_that_makes_its_own_optimizer_and_loader_trains_for_the_run(office, programs):
     class Own(Trainer):
         def create_optimizer(self):

@@ -71,7 +71,9 @@ def play():
         for _ in range(300):
             if ada.told() or ada.wait(1) is not None:
                 break
-        if not ada.told() or (code := ada.wait(45)):
+        if (code := ada.wait(45)) and "waits for it in a collective call" in ada.log():
+            return False, "refused: " + ada.error()
+        if not ada.told() or code:
             raise SetUp(ada.log()[-2000:])
         print(
             [

@@ -7,6 +7,7 @@ from typing import Any
 import lightning
 import torch
 
+from ..errors import DataSetError
 from ..member import Invitation, Settings
 from .driven import DrivenOptimizer, Joiner, RunsSchedule
 from .loaders import Loader, plain_pass
@@ -49,6 +50,9 @@ class _Peer(lightning.Callback):
         """The module is on its device by now, and has any checkpoint's weights."""
         if not pl_module.automatic_optimization:
             raise TypeError("a run has one optimizer and one loss, so the module must use automatic optimization")
+        # A share of 1.0 is all of them, and a count of 1 is not.
+        if trainer.overfit_batches and str(trainer.overfit_batches) != "1.0":
+            raise DataSetError("the swarm chooses new rows for each pass, so leave overfit_batches out")
         self._joiner.join(pl_module, trainer.world_size)
         self._use_runs_optimizer(trainer)
         trainer.fit_loop._data_source.dataloader = functools.partial(self._make_loader, trainer)
