@@ -15,9 +15,11 @@ Each rank took the divisor for its own count, and rank 0 added those up.
 
 If a divided sum is multiplied by the number of ranks, its divisor is compared with the number of labels in the sum. One that is larger is the count of all ranks. One that is equal is the rank's own. Any other is refused.
 
+Under `Trainer`, `num_items_in_batch` is the rank's own. A `compute_loss` that multiplied by the ranks all the same had its gradient doubled on two, and is now refused.
+
 ## Tests
 
-`test_a_rank_that_divides_by_all_ranks_labels_weighs_by_its_share_of_them`, in `python/tests/test_accumulation.py`, which failed before.
+`test_a_rank_that_divides_by_all_ranks_labels_weighs_by_its_share_of_them`, in `python/tests/test_accumulation.py`, which failed before, and `test_a_trainers_loss_that_is_multiplied_by_the_ranks_is_refused`, in `test_distributed.py`.
 
 ## Cost
 

@@ -127,7 +127,8 @@ class Tokens:
             return
         stated = [float(it) for it in (weight, self.stated, *(it.stated for it in ours)) if it is not None]
         clipping = self._clipping if self._passes else self._clipping_of_looks
-        if clipping.is_found(sum(stated) if 0 < sum(stated) < math.inf else None, float(loss_scale)):
+        count = sum(stated) if 0 < sum(stated) < math.inf else self._summed_labels(loss_scale)
+        if clipping.is_found(count, float(loss_scale)):
             raise WeightError(
                 "the loop clips each batch's gradient, or leaves values out by their size, which would bias the "
                 "result: remove that, and have the organiser set clip_norm. If it only scales batches, scale their "
@@ -150,14 +151,18 @@ class Tokens:
         kind = len(self._passes), step.batches, sum(step.rows)
         if not step.may_wait or not self.will_wait or step.may_be_mixed:
             return
-        shares, loss_scale = [Share(it) for it in self._passes], float(step.loss_scale)
-        count = sum(float(it.weight) for it in shares)
-        is_sum = count > 0 and are_equal([sum(it.coefficient for it in shares), count * loss_scale])
-        if self._edits.differ(kind, loss_scale, count if is_sum else 1.0):
+        if self._edits.differ(kind, float(step.loss_scale), self._summed_labels(step.loss_scale) or 1.0):
             self.weigher.refuse(
                 "the loop edits each batch's gradient differently. If it clips, remove that, which would bias the "
                 "result, and have the organiser set clip_norm. To hand in the gradient as it is"
             )
+
+    def _summed_labels(self, loss_scale: Count) -> float | None:
+        """Their number, if the loop has multiplied its means by their counts. It may divide the gradient by that."""
+        shares = [Share(it) for it in self._passes]
+        count = sum(float(it.weight) for it in shares)
+        is_sum = count > 0 and are_equal([sum(it.coefficient for it in shares), count * float(loss_scale)])
+        return count if is_sum else None
 
     def _arrive(self, at: int, gradient: Tensor | None) -> None:
         """A backward pass has worked out a parameter's gradient."""

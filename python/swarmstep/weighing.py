@@ -136,6 +136,8 @@ class Weigher:
 
     def __init__(self, takes_tokens: bool, advice: str) -> None:
         self.takes_tokens, self._advice = takes_tokens, advice
+        self.is_given_own_count = False
+        """Whether a connector gives the loss this rank's count, where its framework would give all ranks'."""
         self._counts_by_rows: dict[tuple[int, int], set[float]] = {}
         self._proportions: dict[tuple[str, int], list[float]] = {}
         self._scales: dict[object, list[float]] = {}
@@ -211,6 +213,11 @@ class Weigher:
         if not any(are_equal([most * it, step.ranks], _ROUGH) for it in (1, passes)):
             return
         surpluses = [float(it.count) - float(it.summed) for it in terms]
+        if self.is_given_own_count and not any(it >= 1 for it in surpluses):
+            self.refuse(
+                "its loss is multiplied by the number of ranks, though num_items_in_batch counts only this rank's "
+                "labels here (leave that factor out, and nothing more is needed)"
+            )
         if are_equal([most, 1], _ROUGH) and not self._divides_by_all_ranks:
             # With as many batches as ranks there is no factor to see, and one count for them all is this rank's.
             is_one_count = are_equal(float(it.weight) for it in shares)

@@ -122,7 +122,7 @@ def test_a_mean_that_the_loop_has_weighed_by_its_labels_is_refused(ranks, passes
 def test_unless_it_then_divides_the_gradient_by_them_all(office, passes):
     model, reference, optimizer = begin(office, OwnCausal)
     loader = batches(optimizer, 2)
-    while optimizer.epoch < 3:
+    while optimizer.epoch < 12:
         for rows in (parts := [next(loader) for _ in range(passes)]):
             (entropy(model, rows) * count(rows)).backward()
         model.table.weight.grad /= count(torch.cat(parts))

@@ -191,6 +191,17 @@ def with_a_block_that_a_signal_has_left_open(job):
     sys.exit(0)
 
 
+def with_a_trainer_that_expects_all_ranks_count(job):
+    def compute_loss(self, model, inputs, num_items_in_batch, **_):
+        return model(**inputs, num_items_in_batch=num_items_in_batch).loss * self.accelerator.num_processes
+
+    test_frameworks.Trainer.compute_loss = compute_loss
+    with pytest.raises(swarmstep.WeightError, match="leave that factor out"):
+        test_frameworks.with_trainer(job)
+    dist.barrier()
+    sys.exit(0)
+
+
 def with_an_interrupted_wait(job):
     """Rank 0 never comes to the step. Rank 1 is interrupted as it waits there, and can exit."""
     signal.signal(signal.SIGALRM, signal.default_int_handler)
@@ -286,6 +297,12 @@ def test_a_batch_that_one_rank_draws_alone_is_refused(office, monkeypatch):
 def test_collecting_garbage_calls_no_meeting_off(office, monkeypatch):
     begin(office)
     ranks = start(office, monkeypatch, "with_a_block_that_a_signal_has_left_open")
+    assert [rank.wait(PATIENCE_S) for rank in ranks] == [0, 0]
+
+
+def test_a_trainers_loss_that_is_multiplied_by_the_ranks_is_refused(office, monkeypatch):
+    begin(office)
+    ranks = start(office, monkeypatch, "with_a_trainer_that_expects_all_ranks_count")
     assert [rank.wait(PATIENCE_S) for rank in ranks] == [0, 0]
 
 

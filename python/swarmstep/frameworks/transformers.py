@@ -95,7 +95,9 @@ class Trainer(transformers.Trainer):
         # A loss of the user's may divide by this too.
         setting, self.args.gradient_accumulation_steps = self.args.gradient_accumulation_steps, 1
         try:
-            loss = super().training_step(model, inputs, self._items_in(inputs)) / batches
+            items = self._items_in(inputs)
+            self.swarm._tokens.weigher.is_given_own_count = items is not None
+            loss = super().training_step(model, inputs, items) / batches
         finally:
             self.args.gradient_accumulation_steps = setting
             self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = batches, before
