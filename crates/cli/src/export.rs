@@ -108,7 +108,8 @@ fn remedy(error: &VisitError) -> &'static str {
         }
         VisitError::NoneSavedYet { .. } => "wait, or take the newest verified state with --newest",
         VisitError::NoneKnown => {
-            "name another peer with --peer HOST:PORT, or take the best state in reach with --newest"
+            "name another peer with --peer HOST:PORT, or take the best state in reach with --newest. If all are online, \
+             see whether the first peer asks for swarmstep claim"
         }
         VisitError::NotKept { .. } => "choose another, or leave out --epoch for the newest",
         VisitError::NoLender { .. } => {
@@ -246,7 +247,7 @@ impl Command {
             return;
         }
         if !is_current {
-            println!("No quorum of the voters was seen at work, so a newer checkpoint may exist.");
+            println!("No quorum of the voters has confirmed what is saved, so a newer checkpoint may exist.");
         }
         match run_epoch.0 - epoch.0 {
             0 if is_current => println!("The run is at epoch {run_epoch} too."),

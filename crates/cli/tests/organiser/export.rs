@@ -265,3 +265,18 @@ fn a_run_of_one_peer_says_that_saving_takes_three() {
     assert!(matches!(error, FetchError::Visit(VisitError::TooFewPeers { peers: 1, .. })), "{error}");
     run.attempt("export model.safetensors --dir first").assert_refused("start more peers, or take the newest");
 }
+
+#[test]
+fn a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved() {
+    let (run, first) = Run::begin("");
+    Training::join(&run, &first).until(|seal| seal.closed == 1);
+    drop(first);
+    let mut first = run.start("first", "");
+    let _trainer = Training::join(&run, &first);
+    first.program.says("In step with the swarm");
+    run.attempt("export model.safetensors --dir first").assert_refused("so one may exist");
+    assert!(run.succeed("export model.safetensors --dir first --newest").contains("a newer checkpoint may exist"));
+    eventually("the claim", || run.attempt("claim --dir first").succeeded.then_some(()));
+    let is_sure = || run.attempt("export model.safetensors --dir first").said.contains("no checkpoint is saved");
+    eventually("its word", || is_sure().then_some(()));
+}

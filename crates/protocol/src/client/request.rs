@@ -99,7 +99,9 @@ pub enum VisitError {
     TooFewVoters { epoch: Epoch, voters: usize },
     #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]
     NoneSavedYet { epoch: Epoch, every: u64 },
-    #[error("the peers in reach know of no saved checkpoint, but no quorum of the voters was seen, so one may exist")]
+    #[error(
+        "the peers in reach know of no saved checkpoint, but no quorum of the voters has confirmed that, so one may exist"
+    )]
     NoneKnown,
     #[error("no checkpoint of epoch {epoch} is kept under the run's anchors, and {}", list(in_reach))]
     NotKept { epoch: Epoch, in_reach: Vec<Epoch> },

@@ -248,6 +248,13 @@ impl Survey {
         !self.has_conflict && witnesses.len() >= voters.quorum()
     }
 
+    /// For each voter that could have gone on by itself, whether it says that it has not, if it has answered. Its disk may be
+    /// an old one, and no other peer would know.
+    fn words_of_lone_voters(&self) -> impl Iterator<Item = Option<bool>> {
+        let lone = self.anchors.voters().list().iter().filter(|it| self.anchors.could_have_gone_on_alone(it.peer));
+        lone.map(|it| Some(self.answers().find(|(peer, _)| peer.key == it.peer)?.1.vouches_for_anchor()))
+    }
+
     /// Whether the log that it has now, and no other, has been [`confirmed`](Self::confirmed).
     pub fn is_confirmed(&self) -> bool {
         self.confirmed.is_some_and(|(era, _)| era == self.anchors.id().era) && !self.has_conflict
@@ -256,7 +263,9 @@ impl Survey {
     /// Whether it is [`confirmed`](Self::confirmed), or there is no use in waiting for that.
     pub fn has_settled(&self) -> bool {
         let has_waited = self.began.is_some_and(|began| self.now - began >= CONFIRMATION);
-        self.is_complete() && (self.confirmed.is_some() || !self.is_fresh() || self.has_conflict || has_waited)
+        let is_in_vain =
+            !self.is_fresh() || self.has_conflict || self.words_of_lone_voters().any(|it| it == Some(false));
+        self.is_complete() && (self.confirmed.is_some() || is_in_vain || has_waited)
     }
 
     /// The checkpoints that peers have called saved since the last order.
@@ -396,6 +405,7 @@ impl Survey {
         }
         if self.confirmed.is_none_or(|(era, _)| era < self.anchors.id().era)
             && (is_newer_than_visit || self.knows_last_floor())
+            && self.words_of_lone_voters().all(|it| it == Some(true))
         {
             self.confirmed = Some((self.anchors.id().era, self.anchors.newest().floor.rank));
         }

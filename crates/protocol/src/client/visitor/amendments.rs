@@ -72,6 +72,11 @@ impl Visitor {
         (&self.amending.longest, self.amending.most_said)
     }
 
+    /// The newest epoch that anybody in reach is at, once all have been heard.
+    pub fn run_epoch(&self) -> Option<Epoch> {
+        self.survey.is_complete().then(|| self.survey.run_epoch())
+    }
+
     /// Begins to hand signed amendments to every peer in reach that lacks them.
     pub fn deliver_amendments(&mut self, amendments: Amendments) {
         self.amending.delivering = amendments;

@@ -142,7 +142,7 @@ pub struct Holdings {
     pub anchor: AnchorId,
     /// Whether that was made lately.
     pub is_fresh: bool,
-    /// If so, how long ago.
+    /// If so, how long ago. A voter that is in doubt of its own disk does not say, since that would prove nothing.
     pub age: Option<Millis>,
     /// Whether it may have voted for a next anchor that moves the floor or changes the voters. Others may have that anchor.
     pub has_open_vote: bool,
@@ -172,6 +172,11 @@ pub struct Holdings {
 }
 
 impl Holdings {
+    /// Whether it offers any proof that its anchor is the run's newest. A voter that is in doubt offers none.
+    pub(crate) fn vouches_for_anchor(&self) -> bool {
+        self.age.is_some() || !self.has_open_vote
+    }
+
     /// Whether it has a state, on its disk or in memory.
     pub(crate) fn has(&self, state: Rank) -> bool {
         self.held.is_some_and(|(_, held)| held == state) || self.stored.contains(&state)
