@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import pty
+import re
 import shutil
 import signal
 import subprocess
@@ -70,6 +71,29 @@ def test_a_volunteer_who_votes_stays_after_the_end_and_leaves_when_the_run_is_cl
     assert ada.poll() is None
     command(*amend, "--close")
     assert "Left the swarm at epoch" in ada.stdout.read() and ada.wait() == 0
+
+
+def test_consent_is_asked_for_the_traffic_of_the_amended_settings(office, materials):
+    (materials / "run.toml").write_text('codec = "rot2-4"\n' + RUN + MODEL_JOB)
+    command("init", materials / "run.toml", "--dir", office.dir)
+    first = office.first()
+    command("amend", "--dir", office.dir, "--peer", first.address, "--yes", "--codec=f32", "--pause")
+    said = attempt("train", office.invite("ada", first.address), f"--dir={materials}/ada", *ON_LOOPBACK).stderr
+    parameters = int(re.search(r"of ([\d,]+) parameters", said)[1].replace(",", ""))
+    # A gradient and an update, each sent once and received once.
+    assert float(re.search(r"moves about ([\d.]+) kB", said)[1]) == pytest.approx(16e-3 * parameters, rel=0.1)
+
+
+def test_an_interrupted_init_draws_the_same_random_weights_again_and_another_run_does_not(materials):
+    (materials / "run.toml").write_text(RUN + MODEL_JOB)
+
+    def first_weights(name):
+        command("init", materials / "run.toml", "--dir", materials / name)
+        return (materials / name / "first-peer/first-weights.safetensors").read_bytes()
+
+    signed = first_weights("run")
+    (materials / "run/first-peer").rename(materials / "run/first-peer.unfinished")
+    assert first_weights("run") == signed != first_weights("other")
 
 
 def test_three_volunteers_who_each_type_one_command_train_a_language_model(office, materials):

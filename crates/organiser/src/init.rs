@@ -70,6 +70,10 @@ pub fn init(
     if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists() && !was_interrupted) {
         return Err(InitError::Taken(taken.clone()));
     }
+    let secret = rand::random();
+    let founder = if was_interrupted { identity(&unfinished)? } else { public_key(secret) };
+    // So a second try draws the weights that the first has signed, and another run draws others.
+    let seed = u32::from_le_bytes(*founder.0.first_chunk().expect("a key is longer"));
     let Recipe {
         mut charter,
         rendezvous,
@@ -79,10 +83,9 @@ pub fn init(
         differences,
         fixed_by_weights,
         volunteers,
-    } = Recipe::load(recipe)?;
+    } = Recipe::load(recipe, seed)?;
     let begun = was_interrupted.then(|| Office::open(folder)).transpose()?;
-    let secret = rand::random();
-    charter.founder = if was_interrupted { identity(&unfinished)? } else { public_key(secret) };
+    charter.founder = founder;
     charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
     let answered = begun.as_ref().map(|office| office.charter().charter().clauses.rendezvous);
     charter.clauses.rendezvous = rendezvous.or(answered).unwrap_or_else(wants_dht);

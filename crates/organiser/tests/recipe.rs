@@ -44,7 +44,7 @@ fn load_with(text: &str, weights: &[u8]) -> Result<Recipe, RecipeError> {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("first.safetensors"), weights).unwrap();
     fs::write(folder.path().join("run.toml"), text).unwrap();
-    Recipe::load(&folder.path().join("run.toml"))
+    Recipe::load(&folder.path().join("run.toml"), 0)
 }
 
 fn load(more: &str) -> Recipe {

@@ -2,20 +2,26 @@
 
 use std::io::{self, Write};
 use std::path::{self, PathBuf};
+use std::time::Duration;
 
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde_json::json;
 use swarmstep::{Given, Limits};
+use swarmstep_node::visit::Visit;
 use swarmstep_node::{Config, MonthlyCap, Node, disk, find_invitation, look_up};
 use swarmstep_organiser::{Estimate, USUAL_OWNERS, memory_bytes};
 use swarmstep_protocol::Charter;
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Codec, Hash};
 
 use crate::{describe, errors, patience};
 
+/// The first peer has nobody to ask, and a volunteer is waiting.
+const VISIT_PATIENCE: Duration = Duration::from_secs(5);
+
 /// As JSON: the run's job, who signed it, and what taking part costs. The charter's signature has been checked.
-/// Nothing is written, and no peer is started.
+/// Nothing is written, and no peer is started. Unless it `asks_swarm` and a peer answers, the traffic is the most that any
+/// amendment could make it.
 #[pyfunction]
 pub fn preview(
     py: Python<'_>,
@@ -23,6 +29,7 @@ pub fn preview(
     folder: Option<PathBuf>,
     listen: Option<&str>,
     peers: Vec<String>,
+    asks_swarm: bool,
 ) -> PyResult<String> {
     let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
     let folder = folder.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok).map_err(errors::of_folder)?;
@@ -39,7 +46,8 @@ pub fn preview(
         config.bootstrap = look_up(&peers).map_err(bad_value)?;
         let charter = Node::charter(&mut config).map_err(|error| errors::of_start(&error))?;
         let run = config.charter.as_ref().expect("the settings keep the charter").run();
-        let estimate = Estimate::of(&charter.model, charter.codec);
+        let amended = asks_swarm.then(|| costliest_to_come(&config, &charter)).flatten();
+        let estimate = amended.unwrap_or_else(|| Estimate::of(&charter.model, Codec::F32));
         let preview = json!({
             "name": charter.name,
             "run": run.id.to_string(),
@@ -50,6 +58,7 @@ pub fn preview(
             "target": charter.target.0,
             "state_bytes": estimate.state_bytes,
             "memory_bytes": memory_bytes(&charter, USUAL_OWNERS),
+            "is_traffic_known": amended.is_some(),
             "epoch_bytes": estimate.mean_bytes(),
             "monthly_bytes": estimate.monthly(estimate.mean_bytes()),
             "max_monthly_bytes": caps.max_monthly_bytes,
@@ -57,6 +66,14 @@ pub fn preview(
         });
         Ok(preview.to_string())
     })?
+}
+
+/// The estimate for the costliest codec that the run has or is set to have, if the swarm says.
+fn costliest_to_come(config: &Config, charter: &Charter) -> Option<Estimate> {
+    let places = Vec::from_iter(config.bootstrap.iter().map(|&address| address.into()));
+    let mut visit = Visit::begin(&config.folder, config.invitation.clone(), &places, config.dht.clone(), drop).ok()?;
+    let settings = visit.settings_to_come(VISIT_PATIENCE).ok()??;
+    settings.iter().map(|it| Estimate::of(&charter.model, it.codec)).max_by_key(Estimate::mean_bytes)
 }
 
 /// Has the folder remember what was given. Gives whether it does, and the cache's size if one was ever set.

@@ -30,6 +30,8 @@ class Preview:
     state_bytes: int
     memory_bytes: int
     """The peer's, beside what training takes."""
+    is_traffic_known: bool
+    """If not, the next two are the most that an amendment could make them."""
     epoch_bytes: int
     monthly_bytes: int
     max_monthly_bytes: int | None
@@ -47,9 +49,11 @@ def describe(preview: Preview, job: Job) -> None:
         index, kind = job.index, job.config.get("model_type")
         say(f"  It trains a {kind} language model of {preview.parameters:,} parameters. None of their code is run.")
         say(f"  Its text is read {size(index.shard_bytes(0))} at a time, from {' or '.join(job.sources)}.")
-    say(f"  Joining downloads {size(preview.state_bytes)}. Each epoch then moves about {size(preview.epoch_bytes)}.")
-    say(f"  Around the clock that can be {size(preview.monthly_bytes)} a month, and more on a fast link.")
-    say("  That is with the run's first settings. If the organiser has changed them, it can be ten times as much.")
+    if _agreed_cap(preview) is None:
+        moved = f"{'about' if preview.is_traffic_known else 'up to'} {size(preview.epoch_bytes)}"
+        say(f"  Joining downloads {size(preview.state_bytes)}. Each epoch then moves {moved}.")
+        say(f"  Around the clock that can be {size(preview.monthly_bytes)} a month, and more on a fast link.")
+        say("  If the organiser changes the settings later, it can be ten times as much. A monthly cap still holds.")
     say(f"  Its files go in {preview.folder}.")
 
 

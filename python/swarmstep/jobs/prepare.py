@@ -35,7 +35,7 @@ def answer(request: str) -> str:
     """Describes the job, and writes the first weights if the request says where."""
     asked = json.loads(request)
     try:
-        job = _prepare(asked["table"], Path(asked["folder"]), asked["weights"])
+        job = _prepare(asked["table"], Path(asked["folder"]), asked["weights"], asked.get("seed", 0))
         if isinstance(job, LanguageModel) and (given := asked.get("given_weights")):
             _refuse_quantized(given)
         if len(text := description.write(job)) > _MAX_BYTES:
@@ -45,7 +45,7 @@ def answer(request: str) -> str:
     return json.dumps({"description": text, "rows": job.index.rows if isinstance(job, LanguageModel) else None})
 
 
-def _prepare(table: dict[str, Any], folder: Path, weights: str | None) -> Job:
+def _prepare(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> Job:
     for key, value in table.items():
         if key not in _KEYS:
             raise _Refusal(key, f"[job] has no `{key}`, only {', '.join(_KEYS)}: the run's own keys go above it")
@@ -60,7 +60,7 @@ def _prepare(table: dict[str, Any], folder: Path, weights: str | None) -> Job:
             return _script(folder / table["script"])
     if "shards" not in table or ("model" in table) == ("config" in table):
         raise _Refusal("config", "[job] needs `shards` and one of `model` and `config`, or else a `script`")
-    return _language_model(table, folder, weights)
+    return _language_model(table, folder, weights, seed)
 
 
 def _script(path: Path) -> Script:
@@ -75,7 +75,7 @@ def _script(path: Path) -> Script:
     return Script(path.name, text)
 
 
-def _language_model(table: dict[str, Any], folder: Path, weights: str | None) -> LanguageModel:
+def _language_model(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> LanguageModel:
     with _blaming("shards"):
         index = read_index(folder / table["shards"])
         if not index.largest_token:
@@ -87,6 +87,8 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
     with _blaming(key):
         extras.require(*extras.FOR_MODELS)
         os.environ["USE_HUB_KERNELS"] = "0"
+        import torch
+
         from ..weights import save_weights
         from . import configs, models, proof
 
@@ -101,6 +103,7 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
             models.check_rows(config, index)
             if key == "model":
                 _check_tokenizer(name, index, folder)
+        torch.manual_seed(seed)
         model = models.load(name, config) if loads else models.build(config)
         if weights is not None:
             save_weights(model, weights)

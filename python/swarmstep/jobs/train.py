@@ -75,8 +75,9 @@ def main(words: list[str]) -> None:
     if ((folder := Path(given.dir or _core.default_folder(given.invitation))) / "invitation").exists():
         keep_limits(given, given.invitation, folder, given.no_upnp)
     say("Looking for the run...")
+    is_new = not (folder / consent.CONSENT_FILE).exists()
     try:
-        preview = Preview(**json.loads(_core.preview(given.invitation, given.dir, given.listen, given.peer)))
+        preview = Preview(**json.loads(_core.preview(given.invitation, given.dir, given.listen, given.peer, is_new)))
     except ValueError as error:
         parser.error(f"--listen or --peer: {error}")
     if preview.is_closed:

@@ -73,7 +73,7 @@ pub(super) fn no_weights() -> Spanned<PathBuf> {
 }
 
 /// Prepares the file's job, if it has one, and fills in the `weights` and `rows` that follow from it.
-pub(super) fn prepare(file: &mut File, folder: &Path) -> Result<Option<Job>, Mistake> {
+pub(super) fn prepare(file: &mut File, folder: &Path, seed: u32) -> Result<Option<Job>, Mistake> {
     let Some(first) = file.job.values().map(Spanned::span).min_by_key(|span| span.start) else { return Ok(None) };
     let span_of = |key: &str| file.job.get(key).map_or(first.clone(), Spanned::span);
     let refusal = |key: &str, problem: String| Mistake { offset: span_of(key).start, flaw: Flaw::Job(problem) };
@@ -83,8 +83,9 @@ pub(super) fn prepare(file: &mut File, folder: &Path) -> Result<Option<Job>, Mis
     let weights = scratch.path().join("weights.safetensors");
     let wanted = (file.weights == no_weights()).then(|| weights.to_string_lossy());
     let given = wanted.is_none().then(|| folder.join(file.weights.get_ref()).to_string_lossy().into_owned());
+    let folder = folder.to_string_lossy();
     let request =
-        json!({ "table": file.job, "folder": folder.to_string_lossy(), "weights": wanted, "given_weights": given });
+        json!({ "table": file.job, "folder": folder, "weights": wanted, "given_weights": given, "seed": seed });
     let answer = preparer(&request.to_string()).map_err(|problem| refusal("", problem))?;
     let (description, rows) = match serde_json::from_str(&answer).map_err(|cause| refusal("", cause.to_string()))? {
         Answer::Prepared { description, rows } => (description, rows),

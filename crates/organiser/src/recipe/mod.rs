@@ -108,15 +108,17 @@ struct File {
 
 impl Recipe {
     /// Reads a TOML file, and the weights that it names by a path from its own folder.
-    pub fn load(path: &Path) -> Result<Self, RecipeError> {
+    ///
+    /// A job draws any random first weights by the `seed`.
+    pub fn load(path: &Path, seed: u32) -> Result<Self, RecipeError> {
         let text = fs::read_to_string(path).map_err(|cause| RecipeError::Unreadable { path: path.into(), cause })?;
-        Self::parse(&text, path.parent().unwrap_or(path)).map_err(|Mistake { offset, flaw }| {
+        Self::parse(&text, path.parent().unwrap_or(path), seed).map_err(|Mistake { offset, flaw }| {
             let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
             RecipeError::Flawed { path: path.into(), line, flaw }
         })
     }
 
-    fn parse(text: &str, folder: &Path) -> Result<Self, Mistake> {
+    fn parse(text: &str, folder: &Path, seed: u32) -> Result<Self, Mistake> {
         let mut file: File = toml::from_str(text).map_err(|error| Mistake {
             offset: error.span().map_or(0, |span| span.start),
             flaw: Flaw::Toml(Box::new(error)),
@@ -124,7 +126,7 @@ impl Recipe {
         checked(Some(&file.name), "name", "more than blanks", |name| !name.trim().is_empty())?;
         checked(Some(&file.target_samples), "target_samples", "at least 1", |&samples| samples > 0)?;
         let target = Samples(*file.target_samples.get_ref());
-        let job = job::prepare(&mut file, folder)?;
+        let job = job::prepare(&mut file, folder, seed)?;
         let fewest = Charter::fewest_rows(target);
         if let Some(rows) = file.rows.as_ref().filter(|rows| *rows.get_ref() < fewest) {
             return Err(Mistake::at(rows, Flaw::TooFewRows { fewest }));
