@@ -58,7 +58,7 @@ def test_limits_and_switches_outlast_trains_that_fail_until_they_are_set_again(o
         ]
 
     after("--max-monthly=2MB", "--cache=1MB", "--no-upnp", SWARMSTEP_DHT="0")
-    assert after() == [2e6, 1e6, True, True]
+    assert after() == after(SWARMSTEP_UPNP="false") == [2e6, 1e6, True, True]
     assert after("--cache=3MB", SWARMSTEP_DHT="public", SWARMSTEP_UPNP="1") == [2e6, 3e6, False, False]
     with pytest.raises(SystemExit):
         train.main([f"--dir={office.first_folder}", "--max-monthly=1MB", "--peer=no port"])

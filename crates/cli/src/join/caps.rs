@@ -103,7 +103,7 @@ impl Given {
             max_monthly_bytes: self.max_monthly_bytes.or(kept.max_monthly_bytes).filter(|&cap| cap > 0),
             history_bytes: self.history_bytes.or(kept.history_bytes),
             cache_bytes: self.cache_bytes.or(kept.cache_bytes),
-            no_upnp: self.no_upnp || std::env::var_os("SWARMSTEP_UPNP").map_or(kept.no_upnp, |switch| switch == "0"),
+            no_upnp: self.no_upnp || std::env::var_os("SWARMSTEP_UPNP").map_or(kept.no_upnp, |switch| switch != "1"),
             no_public_dht: Dht::is_public_allowed().map_or(kept.no_public_dht, |is_allowed| !is_allowed),
         })
     }

@@ -16,7 +16,7 @@ use tracing::{debug, info};
 use self::pcp::Pcp;
 use self::upnp::Upnp;
 
-/// Setting this to 0 turns all three protocols off, whatever the configuration says.
+/// Setting this to anything but 1 turns all three protocols off, whatever the configuration says.
 const SWITCH: &str = "SWARMSTEP_UPNP";
 /// A peer that is killed leaves its port open this long.
 const LEASE_SECONDS: u32 = 600;
@@ -67,7 +67,7 @@ impl PortMapping {
     /// Forwards a port to `listen`: `fixed_port`, if that is given. `None` if the environment forbids it, or no router
     /// could reach that address.
     pub(super) fn start(listen: SocketAddr, fixed_port: Option<u16>, owner: PeerKey) -> Option<Self> {
-        if listen.ip().is_loopback() || std::env::var_os(SWITCH).is_some_and(|value| value == "0") {
+        if listen.ip().is_loopback() || std::env::var_os(SWITCH).is_some_and(|value| value != "1") {
             return None;
         }
         let ((told, outside), (stop, stopped)) = (watch::channel(None), oneshot::channel());
