@@ -2,6 +2,7 @@
 
 mod list;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -53,6 +54,9 @@ pub struct Command {
     /// Also give those in the list who were invited before their invitations again, with today's addresses
     #[arg(long, conflicts_with = "name")]
     renew: bool,
+    /// Go ahead though no peer answers: the name's revocations have been delivered, and this folder lists them all
+    #[arg(long)]
+    vouch: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +68,18 @@ enum Problem {
          revoked: invite them again once a peer answers"
     )]
     Later(PathBuf, Name),
+    #[error(
+        "this folder is a copy and no peer answers, so it cannot know who has been revoked since, and gives no invitation. Name a \
+         peer that is online with --peer HOST:PORT. If you know that they have not been revoked since, give --vouch. If the \
+         folder was only moved, run `swarmstep claim` on it"
+    )]
+    MayBeRevoked,
+    #[error(
+        "no peer is known to have the revocation of {0}, so they were not invited again: if this folder were then lost, nothing \
+         would show that there is a new invitation to revoke. Name a peer that is online with --peer HOST:PORT. If \
+         `swarmstep revoke --deliver` has said Revoked, give --vouch"
+    )]
+    StillRevoking(Name),
     #[error("{0} is there already, so nobody was invited: choose another name")]
     Exists(PathBuf),
     #[error("cannot write {0}: {1}")]
@@ -73,9 +89,11 @@ enum Problem {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let office = Office::open(&self.dir)?;
-        revoke::deliver_pending(&office, &self.peers)?;
+        let revoking = revoke::deliver_pending(&office, &self.peers)?;
         match (&self.name, &self.from) {
-            (Some(name), _) => self.invite_one(&office, &Spellings::of(&office.volunteers()?).resolve(name)?)?,
+            (Some(name), _) => {
+                self.invite_one(&office, &Spellings::of(&office.volunteers()?).resolve(name)?, &revoking)?
+            }
             (None, file) => self.invite_list(&office, file.as_ref().expect("clap demands a name or a file"))?,
         }
         Ok(ExitCode::SUCCESS)
@@ -94,7 +112,11 @@ impl Command {
             leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
             let found = match find_members(&invitations[0], &leads, &office.revoked()?, &dht_for(&self.dir))? {
                 Scouted::Members(found) => Some(found),
-                Scouted::Nobody => None,
+                Scouted::Nobody if self.vouch || office.knows_all_volunteers()? => None,
+                Scouted::Nobody => {
+                    office.note_unsent((!is_renewal).then(|| first.clone()))?;
+                    return Err(Problem::MayBeRevoked.into());
+                }
                 Scouted::Revoked => {
                     eprintln!("The swarm has a revocation of {first} that this folder lacked.");
                     office.catch_up_with_revocation(first)?;
@@ -129,7 +151,7 @@ impl Command {
         // First, so that a mistyped folder leaves nobody listed as invited.
         self.out.as_deref().map(Draft::new).transpose()?;
         office.note_unsent(names.iter().filter(|name| is_new(name)).cloned())?;
-        let invitations = without_revoked(office, self.issue(office, &names)?.0)?;
+        let invitations = without_revoked(office, self.issue(office, &names)?.0, self.vouch)?;
         match (list.with_invitations(&invitations), &self.out) {
             (bytes, Some(path)) => Draft::new(path)?.finish(&bytes)?,
             (bytes, None) => io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush())?,
@@ -142,7 +164,10 @@ impl Command {
         Ok(())
     }
 
-    fn invite_one(&self, office: &Office, name: &Name) -> Result<(), Failure> {
+    fn invite_one(&self, office: &Office, name: &Name, revoking: &BTreeSet<Name>) -> Result<(), Failure> {
+        if revoking.contains(name) && !office.has_invited(name)? && !self.vouch {
+            return Err(Problem::StillRevoking(name.clone()).into());
+        }
         let (mut invitations, is_renewal) = self.issue(office, std::slice::from_ref(name))?;
         let invitation = invitations.remove(0);
         match &self.out {
@@ -181,7 +206,11 @@ fn tell_of_left_out(names: &[Name], why: &str, advice: &str) {
 }
 
 /// A folder that is a copy asks the peers about each invitation, since it may have been revoked since.
-fn without_revoked(office: &Office, invitations: Vec<Invitation>) -> Result<Vec<Invitation>, Failure> {
+fn without_revoked(
+    office: &Office,
+    invitations: Vec<Invitation>,
+    is_vouched: bool,
+) -> Result<Vec<Invitation>, Failure> {
     if invitations.is_empty() || office.knows_all_volunteers()? {
         return Ok(invitations);
     }
@@ -199,9 +228,7 @@ fn without_revoked(office: &Office, invitations: Vec<Invitation>) -> Result<Vec<
     let (revoked, unasked) = (whose(Some(true)), whose(None));
     revoked.iter().try_for_each(|name| office.catch_up_with_revocation(name))?;
     tell_of_left_out(&revoked, "revoked since this folder was copied", "To let one back in, invite them by name");
-    if !unasked.is_empty() {
-        eprintln!("No peer has answered for {}, so theirs MAY HAVE BEEN REVOKED.", names::some_of(&unasked));
-    }
+    (unasked.is_empty() || is_vouched).then_some(()).ok_or(Problem::MayBeRevoked)?;
     Ok(invitations.into_iter().zip(answers).filter(|(_, answer)| *answer != Some(true)).map(|(it, _)| it).collect())
 }
 
@@ -220,11 +247,6 @@ fn with_members(
                 "No peer answers, so this names only peers that were known before. That will do if one of them is \
                  started. Otherwise invite again once a peer answers, a list with --renew."
             );
-            if !office.knows_all_volunteers()? {
-                eprintln!(
-                    "This folder is a copy, so the invitation MAY HAVE BEEN REVOKED since. Only a peer can tell."
-                );
-            }
         }
     }
     let members =

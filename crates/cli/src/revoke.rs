@@ -76,10 +76,10 @@ enum Problem {
 impl Command {
     pub fn execute(mut self) -> Result<ExitCode, Failure> {
         self.name = self.name.as_ref().map(|name| self.as_listed(name)).transpose()?;
-        let sign = |name| {
+        let sign = |name, more| {
             let office = Office::open(&self.dir)?;
             let is_listed = office.has_heard_of(name)?;
-            office.revoke(name, &self.peers).inspect(|_| {
+            office.revoke_ahead(name, more, &self.peers).inspect(|_| {
                 if !is_listed {
                     eprintln!(
                         "This folder is a copy, and does not list \"{name}\". Only the invitations of exactly that name are \
@@ -88,22 +88,13 @@ impl Command {
                 }
             })
         };
-        let with_unseen = |mut notice: Notice| -> Result<Notice, Failure> {
-            if let Some(name) = &self.name
-                && !Office::open(&self.dir)?.knows_all_volunteers()?
-            {
-                for _ in 0..UNSEEN_INVITATIONS {
-                    notice = Notice { peers: notice.peers, ..sign(name)? };
-                }
-            }
-            Ok(notice)
-        };
+        let is_copy = self.name.is_some() && !Office::open(&self.dir)?.knows_all_volunteers()?;
+        let unseen = if is_copy { UNSEEN_INVITATIONS } else { 0 };
         let mut notice = match (&self.name, &self.deliver) {
-            (Some(name), _) => sign(name)?,
+            (Some(name), _) => sign(name, unseen)?,
             (None, given) => text_or_file::<Notice>(given.as_deref().unwrap_or_default())?,
         };
         if self.offline {
-            notice = with_unseen(notice)?;
             let others = Office::open(&self.dir)?.revocations()?.into_iter().rev();
             let others = others.filter(|other| notice.revocations().all(|own| own != *other));
             let others = Vec::from_iter(others.take(CARRIED_REVOCATIONS.saturating_sub(notice.earlier.len())));
@@ -118,18 +109,22 @@ impl Command {
         }
         let revoked = if self.name.is_some() { Office::open(&self.dir)?.revoked()? } else { Vec::new() };
         // If the swarm has what was signed just now, the folder is an old one, and the name may have been invited since.
-        let mut is_old = is_delivered(&notice, &revoked)?;
+        let has_swarm_had = |notice: &Notice| {
+            let revocation =
+                notice.revocations().nth(notice.earlier.len() - unseen).expect("the unseen ones follow it");
+            is_delivered(&Notice { revocation, ..notice.clone() }, &revoked)
+        };
+        let mut is_old = has_swarm_had(&notice)?;
         if is_old.is_none()
             && let Some(members) = self.members_from_dht()?
         {
             notice.peers = members;
-            is_old = is_delivered(&notice, &revoked)?;
+            is_old = has_swarm_had(&notice)?;
         }
         while let (Some(true), Some(name)) = (is_old, &self.name) {
-            notice = Notice { peers: notice.peers, ..sign(name)? };
-            is_old = is_delivered(&notice, &revoked)?;
+            notice = Notice { peers: notice.peers, ..sign(name, 0)? };
+            is_old = has_swarm_had(&notice)?;
         }
-        let notice = with_unseen(notice)?;
         let outcomes = deliver(&notice, &revoked)?;
         for (place, outcome) in &outcomes {
             outcome.as_ref().err().inspect(|error| eprintln!("{place}: {error}"));

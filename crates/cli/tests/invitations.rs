@@ -55,7 +55,8 @@ fn is_welcome(invitation: &str) -> bool {
 
 /// Invites without reaching a peer, and so without delivering any revocation. The invitation names the usual peers.
 fn invite_while_offline(home: &Path, name: &str) -> String {
-    let invitation: Invitation = printed(swarmstep(home, &["invite", name, "--peer", "127.0.0.1:1"])).parse().unwrap();
+    let invitation: Invitation =
+        printed(swarmstep(home, &["invite", name, "--peer", "127.0.0.1:1", "--vouch"])).parse().unwrap();
     invitation.with_peers(Office::open(home).unwrap().peers_or(&[]).unwrap()).to_string()
 }
 
@@ -340,7 +341,7 @@ fn a_revocation_that_is_too_long_to_be_read_back_is_not_printed() {
     let (home, _peer) = run();
     let ben = printed(swarmstep(home.path(), &["invite", "ben"]));
     let list = fs::read_to_string(home.path().join("volunteers")).unwrap();
-    fs::write(home.path().join("volunteers"), list + &"revoked ben\n".repeat(70)).unwrap();
+    fs::write(home.path().join("volunteers"), list + &"revoked ben\n".repeat(800)).unwrap();
     assert!(complaint(swarmstep(home.path(), &["revoke", "ben", "--offline"])).contains("without --offline"));
     printed(swarmstep(home.path(), &["revoke", "ben"]));
     assert!(!is_welcome(&ben));
@@ -428,6 +429,25 @@ fn a_backups_revocation_that_is_delivered_later_is_called_done_only_if_it_ends_t
 }
 
 #[test]
+fn a_backups_revocation_that_is_interrupted_ends_a_later_invitation_once_it_is_delivered() {
+    let ((home, _peer), mute) = (run(), TcpListener::bind("127.0.0.1:0").unwrap());
+    printed(swarmstep(home.path(), &["invite", "mal"]));
+    let backup = back_up(home.path());
+    printed(swarmstep(home.path(), &["revoke", "mal"]));
+    let mal = printed(swarmstep(home.path(), &["invite", "mal"]));
+    let mut revoke = Command::new(env!("CARGO_BIN_EXE_swarmstep"));
+    revoke.current_dir(backup.path()).args(["revoke", "mal", "--peer", &mute.local_addr().unwrap().to_string()]);
+    let (mut revoke, _call) = (revoke.spawn().unwrap(), mute.accept().unwrap());
+    revoke.kill().and_then(|()| revoke.wait()).unwrap();
+    let began = Instant::now();
+    while printed(swarmstep(backup.path(), &["volunteers"])).contains("revoking") {
+        assert!(began.elapsed().as_secs() < 60, "it is never delivered");
+        swarmstep(backup.path(), &["invite", "eve", "--vote"]);
+    }
+    assert!(!is_welcome(&mal));
+}
+
+#[test]
 fn a_backup_does_not_ask_to_revoke_a_name_that_it_has_invited_again() {
     let (home, _peer) = run();
     let backup = back_up(home.path());
@@ -491,18 +511,38 @@ fn offline_backup(home: &Path) -> TempDir {
 fn a_backup_that_is_offline_does_not_write_over_a_later_invitation() {
     let (home, _peer) = run();
     let (backup, file) = (offline_backup(home.path()), home.path().join("ben.txt"));
-    let output = swarmstep(backup.path(), &["invite", "ben", "--out", file.to_str().unwrap()]);
+    let output = swarmstep(backup.path(), &["invite", "ben", "--vouch", "--out", file.to_str().unwrap()]);
     assert!(complaint(output).contains("out of date") && is_welcome(&fs::read_to_string(file).unwrap()));
 }
 
 #[test]
-#[should_panic(expected = "known issue HOLE 14")]
 fn a_backup_that_is_offline_hands_out_no_revoked_invitation() {
     let (home, _peer) = run();
-    let ben = printed(swarmstep(offline_backup(home.path()).path(), &["invite", "ben"]));
-    let peers = Office::open(home.path()).unwrap().peers_or(&[]).unwrap();
-    let ben = ben.parse::<Invitation>().unwrap().with_peers(peers).to_string();
-    assert!(is_welcome(&ben), "known issue HOLE 14: it is the revoked one");
+    let backup = offline_backup(home.path());
+    fs::write(backup.path().join("list.csv"), "name\nben\n").unwrap();
+    for command in [&["invite", "ben"][..], &["invite", "--from", "list.csv", "--renew"]] {
+        let output = swarmstep(backup.path(), command);
+        assert!(output.stdout.is_empty() && complaint(output).contains("cannot know who has been revoked"));
+    }
+}
+
+#[test]
+fn a_name_is_not_invited_again_until_the_swarm_has_its_revocation() {
+    let (home, _peer) = run();
+    printed(swarmstep(home.path(), &["invite", "cat"]));
+    printed(swarmstep(home.path(), &["revoke", "cat", "--offline"]));
+    let said = complaint(swarmstep(home.path(), &["invite", "cat", "--peer", "127.0.0.1:1"]));
+    assert!(said.contains("not invited again"), "{said}");
+    assert!(is_welcome(&printed(swarmstep(home.path(), &["invite", "cat"]))));
+}
+
+#[test]
+fn a_backup_revokes_one_name_offline_many_times() {
+    let (home, _peer) = run();
+    let (ben, backup) = (printed(swarmstep(home.path(), &["invite", "ben"])), back_up(home.path()));
+    let lines = [(); 12].map(|()| printed(swarmstep(backup.path(), &["revoke", "ben", "--offline"])));
+    printed(swarmstep(backup.path(), &["revoke", "--deliver", lines[11].trim()]));
+    assert!(!is_welcome(&ben));
 }
 
 #[test]

@@ -28,7 +28,7 @@ const INVITATION_VARIABLE: &str = "SWARMSTEP_INVITATION";
 /// A search that takes longer than this is explained to the user.
 const PROMPT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
-const MAX_FILE_BYTES: u64 = 64 << 10;
+const MAX_FILE_BYTES: u64 = 256 << 10;
 
 /// The invitation that a user means by `given`, which is the text itself or the path of a file that holds it.
 /// Without that, `SWARMSTEP_INVITATION` is read in the same way. `None` leaves it to the peer's folder.

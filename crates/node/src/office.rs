@@ -363,7 +363,12 @@ impl Office {
     /// Signs the revocation of every invitation that `name` has had, and of the next if none is open: this folder may
     /// be a backup from before that was given. So asking again covers one more, and a copy takes any name.
     pub fn revoke(&self, name: &Name, peers: &[Place]) -> Result<Notice, OfficeError> {
-        let (peers, revocations) = (self.or_usual(peers)?, self.standing(name)?.revocations);
+        self.revoke_ahead(name, 0, peers)
+    }
+
+    /// The same, with so many `more` of the name's next invitations. All are listed in one write.
+    pub fn revoke_ahead(&self, name: &Name, more: usize, peers: &[Place]) -> Result<Notice, OfficeError> {
+        let (peers, revocations) = (self.or_usual(peers)?, self.standing(name)?.revocations + more as u32);
         if !self.has_heard_of(name)? && self.knows_all_volunteers()? {
             let (part, name) = (name.as_str().to_lowercase(), name.clone());
             return Err(match self.volunteers()?.into_keys().find(|it| it.as_str().to_lowercase().contains(&part)) {
@@ -371,7 +376,7 @@ impl Office {
                 None => OfficeError::Unknown { name, list: self.folder.join(VOLUNTEERS_FILE) },
             });
         }
-        self.note(Deed::Revoked, &[name])?;
+        self.note(Deed::Revoked, &vec![name; 1 + more])?;
         let sign = |serial| self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);
         let earlier = (0..revocations).map(sign).collect();
         Ok(Notice { run: self.charter().run(), revocation: sign(revocations), earlier, peers })

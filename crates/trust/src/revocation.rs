@@ -13,6 +13,8 @@ use crate::place::{MAX_PLACES, Place};
 use crate::text::{self, TextError};
 
 const KIND: &str = "revocation";
+/// Some 700 revocations fit in this. A copy of the organiser's folder signs nine at a time.
+const MAX_LETTERS: usize = 98_304;
 
 /// Expels every peer, present or future, whose pass comes from one invitation. It is for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ impl FromStr for Notice {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        let notice: Self = text::read(KIND, text)?;
+        let notice: Self = text::read_up_to(MAX_LETTERS, KIND, text)?;
         let good = notice.peers.len() <= MAX_PLACES && notice.revocations().all(|it| it.holds_in(&notice.run));
         good.then_some(notice).ok_or(TextError::Forged(KIND))
     }

@@ -10,10 +10,10 @@ use super::{IF_IT_VOTED, UNSEEN_INVITATIONS};
 use crate::join::dht_for;
 use crate::{Failure, names};
 
-/// Tries `peers`, or else all that the folder knows of, and says what has come of it.
-pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<(), Failure> {
+/// Tries `peers`, or else all that the folder knows of, and says what has come of it. Gives the names of those that no peer took.
+pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<BTreeSet<Name>, Failure> {
     let (whose, mut earlier): (BTreeSet<Name>, Vec<_>) = office.undelivered()?.into_iter().unzip();
-    let Some(revocation) = earlier.pop() else { return Ok(()) };
+    let Some(revocation) = earlier.pop() else { return Ok(whose) };
     let invitation = office.passing_invitation(peers)?;
     let known = office.members()?.into_iter().map(|it| it.address).chain(office.seen_by_first_peer());
     let known = Vec::from_iter(known.filter(|_| peers.is_empty()));
@@ -28,7 +28,7 @@ pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<(), Failure> 
     let outrun = outrun_names(office, &notice)?;
     if !deliver(&notice, &office.revoked()?)?.iter().any(|(_, outcome)| outcome.is_ok()) {
         warn_of_undelivered(&whose);
-        return Ok(());
+        return Ok(whose);
     }
     let done = &whose - &outrun;
     office
@@ -46,7 +46,7 @@ pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<(), Failure> 
             names::some_of(&outrun)
         );
     }
-    Ok(())
+    Ok(BTreeSet::new())
 }
 
 /// The names that a copy of the folder has revoked, and whose last revocation is not known to be news to the notice's peers.
