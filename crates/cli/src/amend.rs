@@ -49,7 +49,10 @@ enum Problem {
     NoQuorum,
     #[error("these peers are older, and would have to leave: {0}. Nothing was signed: wait for them, or give --force")]
     OlderPeers(String),
-    #[error("that leaves out an earlier amendment, so nothing was signed: to give that up, give --force")]
+    #[error(
+        "that leaves out an earlier amendment, so nothing was signed: to give that up, give --force. To deliver one \
+         that was never pasted, run `swarmstep amend` with no change first"
+    )]
     LeavesOut,
     #[error(
         "the run has taken another amendment since it was asked, so this one has no effect: run this again, with --force"
@@ -86,8 +89,13 @@ impl Command {
             Quorum::Lacking => None,
         };
         let signed = options.office()?.map(|office| office.amendments()).transpose()?.unwrap_or_default();
-        let is_undelivered = footing.as_ref().is_some_and(|it| !it.amendments.includes(&signed));
-        let footing = with_signed(footing, &signed)?;
+        let theirs = footing.ok_or(Problem::NoQuorum)?;
+        // The organiser may have thought better of an answer from `sign`, so no other change takes that along.
+        let is_unpasted = !theirs.amendments.includes(&signed)
+            && options.office()?.map(|office| office.was_carried()).transpose()? == Some(true);
+        let ours = with_signed(theirs.clone(), &signed);
+        let is_other = self.changes.still_to_sign(&Forecast::new(&charter, &ours)).is_ok_and(|it| !it.is_empty());
+        let footing = if is_unpasted && is_other { theirs } else { ours };
         options.refuse_overruled_peers(&visit)?;
         let run = Forecast::new(&charter, &footing);
         let added = self.changes.still_to_sign(&run).inspect_err(|_| {
@@ -119,7 +127,7 @@ impl Command {
         let first_own = if added.is_empty() { head.course().amendments() } else { earlier }.list().len();
         let amendments = match added.is_empty() {
             true if unsealed.is_empty() => return Ok(ExitCode::SUCCESS),
-            true if is_undelivered && !self.may_deliver(&mut visit)? => {
+            true if is_unpasted && !self.may_deliver(&mut visit)? => {
                 println!("Nothing was delivered.");
                 return Ok(ExitCode::SUCCESS);
             }
@@ -131,7 +139,7 @@ impl Command {
         let head = visit.confirm(amendments.clone(), PATIENCE)?.ok_or(Problem::Unconfirmed)?;
         head.course().amendments().includes(&amendments).then_some(()).ok_or(Problem::Outranked)?;
         self.note_confirmed(&head)?;
-        check_effect(&charter, head.course(), first_own..new.end)?;
+        check_effect(&self.changes, &charter, head.course(), first_own..new.end)?;
         println!("Confirmed by a quorum. The run is at epoch {}{}.", head.epoch, words::halt(head.halt()));
         words::entries(&charter, head.course())[new].iter().for_each(|line| println!("  {line}"));
         Ok(ExitCode::SUCCESS)
@@ -139,8 +147,7 @@ impl Command {
 
     /// One who only wants a listing may have thought better of an answer from `sign`, and never pasted it.
     fn may_deliver(&self, visit: &mut Visit) -> Result<bool, Failure> {
-        let was_carried = self.options.office()?.map(|office| office.was_carried()).transpose()? == Some(true);
-        let is_meant = !was_carried || self.options.yes || !self.changes.is_empty();
+        let is_meant = self.options.yes || !self.changes.is_empty();
         Ok(is_meant || visit.meanwhile(|| orders::agrees("That was never pasted. Deliver it?"))?)
     }
 
@@ -184,7 +191,7 @@ impl Command {
             }
             None if options.yes => (Office::open(&options.dir)?.approve(&shown, risk)?, shown),
             None => {
-                let now = with_signed(visit.footing(PATIENCE)?, &footing.amendments)?;
+                let now = with_signed(visit.footing(PATIENCE)?.ok_or(Problem::NoQuorum)?, &footing.amendments);
                 let request = request(redate(&self.changes, &then, &Forecast::new(&charter, &now))?);
                 (Office::open(&options.dir)?.approve(&request, risk)?, request)
             }
@@ -194,9 +201,8 @@ impl Command {
 }
 
 /// The footing, with the amendments that are `signed` and have yet to be delivered.
-fn with_signed(footing: Option<Footing>, signed: &Amendments) -> Result<Footing, Problem> {
-    let footing = footing.ok_or(Problem::NoQuorum)?;
-    Ok(if signed.includes(&footing.amendments) { Footing { amendments: signed.clone(), ..footing } } else { footing })
+fn with_signed(footing: Footing, signed: &Amendments) -> Footing {
+    if signed.includes(&footing.amendments) { Footing { amendments: signed.clone(), ..footing } } else { footing }
 }
 
 /// The amendments that were shown for the run as it was `then`, for the epochs that they mean `now`.
@@ -210,7 +216,7 @@ fn redate(changes: &Changes, then: &Forecast, now: &Forecast) -> Result<Vec<Amen
 }
 
 /// Checks that the amendments at these places of a seal's list do what they say.
-fn check_effect(charter: &Charter, course: &Course, places: Range<usize>) -> Result<(), Problem> {
+fn check_effect(changes: &Changes, charter: &Charter, course: &Course, places: Range<usize>) -> Result<(), Problem> {
     let (list, onsets) = (course.amendments().list(), Vec::from_iter(course.entries().map(|(_, onset)| onset)));
     for (at, onset) in places.filter_map(|at| Some((at, onsets[at]?))) {
         let began = |other: usize| onsets[other].filter(|it| it.epoch <= onset.epoch).map(|it| it.closed);
@@ -221,6 +227,7 @@ fn check_effect(charter: &Charter, course: &Course, places: Range<usize>) -> Res
                     format!("what it takes back was in force from epoch {} until epoch {}", it.epoch, onset.epoch)
                 })
             }
+            change if changes.only_holds(change) => None,
             _ if course.is_overtaken(charter, at) => Some(words::entries(charter, course).swap_remove(at)),
             change => {
                 check_fit(change, Settings::under(charter, &list[..at], began), steps).err().map(|it| it.to_string())

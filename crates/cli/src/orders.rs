@@ -10,16 +10,16 @@ use std::time::Duration;
 
 use clap::Args;
 use swarmstep_node::office::{Office, Risk};
-use swarmstep_node::trust::{Approval, Name, Place, Request, Subject};
+use swarmstep_node::trust::{AmendmentRecord, Approval, Name, Place, Request, Subject};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_node::{JoinError, StartError, text_or_file};
 use swarmstep_protocol::{
-    Amendments, Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, NoWarrant, Quorum, Repeat,
-    SealName, VisitError, Voter, Wish,
+    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, NoWarrant, Quorum, Repeat, SealName,
+    VisitError, Voter, Wish,
 };
 
 use self::spare::Spare;
-use crate::amend::through_orders::{Brought, MAY_LACK_SOME};
+use crate::amend::through_orders::{Brought, Told};
 use crate::join::dht_for;
 use crate::meter::Meter;
 use crate::warrants::{self, Obstacle};
@@ -94,12 +94,10 @@ pub struct Rollback {
     order: OrderOptions,
 }
 
-/// What an order may need to be told, since no peer can say it.
 #[derive(Args)]
 struct OrderOptions {
-    /// The highest epoch that anybody has seen. It is asked for if amendments may have begun among peers who are away
-    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..1 << 48))]
-    reached: Option<u64>,
+    #[command(flatten)]
+    told: Told,
     #[command(flatten)]
     spare: Spare,
 }
@@ -195,9 +193,9 @@ pub enum Problem {
     #[error("{}. Nothing was signed: if it cannot be helped, give --force", Obstacle::Risk(Risk::MissedOrder))]
     Overruled,
     #[error(
-        "there is no order to abandon: this folder has signed none, or peers have had its last, or it signed that as a copy. A \
-         warrant that was never pasted needs nothing. AN AMENDMENT STAYS SIGNED, and the next `amend` with this folder delivers it. \
-         To give it up, ask for another change with `amend --offline`, and sign that with --force"
+        "there is no order to abandon: this folder has signed none, or its last may have reached a peer, or it signed that as a \
+         copy. Only another order, with --force, ends such a one. A \
+         warrant that was never pasted needs nothing. AN AMENDMENT STAYS SIGNED: to give it up, sign the next with --force"
     )]
     NoOrder,
     #[error("nothing was signed, since the answer was not \"yes\"")]
@@ -211,8 +209,9 @@ pub enum Problem {
     #[error("the swarm has another order that outranks this one, so this one has no effect")]
     Outranked,
     #[error(
-        "THE ORDER MAY BE IN FORCE: no peer in reach has it, but one may have taken it before it went out of reach. To \
-         find out, run this again without --force once the swarm can be reached: that does not repeat an order that is in force"
+        "THE ORDER MAY BE IN FORCE: no peer in reach has it, but one that has gone out of reach may have taken it, or take it when \
+         it wakes. So it cannot be abandoned. To find out, run this again without --force once the swarm can be reached: that \
+         does not repeat an order that is in force. To settle it without those who are away, run this again with --force"
     )]
     Unconfirmed,
     #[error(
@@ -297,7 +296,7 @@ impl Sign {
         let charter = office.charter().charter().clone();
         let run = &charter.name;
         let is_order = matches!(request.subject, Subject::Order(_));
-        let amendments = if is_order { office.amendments()? } else { Amendments::default() };
+        let record = if is_order { office.amendment_record()? } else { AmendmentRecord::default() };
         drop(office);
         match &request.subject {
             Subject::Warrant(warrant) => {
@@ -313,7 +312,7 @@ impl Sign {
                 eprintln!(
                     "  Saved checkpoints may be lost by it: the command that made the request has said what is known."
                 );
-                if let list @ [_, ..] = amendments.list() {
+                if let list @ [_, ..] = record.sent.list() {
                     eprintln!(
                         "  If many voters are away, it also delivers those of these amendments that the peers lack:"
                     );
@@ -323,9 +322,6 @@ impl Sign {
         }
         if !knows_all_volunteers && request.voters().is_some() {
             eprintln!("{MAY_NAME_REVOKED}");
-        }
-        if !knows_all_volunteers && is_order {
-            eprintln!("  {MAY_LACK_SOME}");
         }
         if let Some(risk) = risk {
             let is_overruled = risk == Risk::MissedOrder && request.voters().is_none();
@@ -337,10 +333,10 @@ impl Sign {
         }
         let office = Office::open(&self.dir)?;
         let mut approval = office.approve(&request, risk)?;
-        if matches!(request.subject, Subject::Amendments { .. }) {
-            office.note_carried()?;
+        if let Subject::Amendments { earlier, .. } = &request.subject {
+            office.note_carried(earlier)?;
         }
-        approval.amendments = amendments;
+        approval.record = record;
         writeln!(io::stdout(), "{approval}")?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
         if is_order {
@@ -414,7 +410,7 @@ impl Options {
         }
         self.warn_of_revocations()?;
         let brought = Brought::by(self.office()?, false)?;
-        brought.warnings.iter().for_each(|warning| eprintln!("  {warning}"));
+        brought.warn();
         println!("  The new voters: {}.", names(visit, invited, next));
         let approval = match self.ask(visit, request)? {
             Some(line) if line.is_empty() && self.force => return Ok(false),
@@ -424,7 +420,7 @@ impl Options {
             None => Office::open(&self.dir)?.approve(request, risk)?,
         };
         let warrant = request.signed_warrant(&run, &approval).ok_or(Problem::Forged)?;
-        visit.bring(brought.amendments);
+        visit.bring(brought.record.sent);
         eprintln!("Delivering the warrant, and waiting for the new voters' first anchor.");
         let is_in_effect = visit.deliver_warrant(warrant, patience(visit))?;
         if is_in_effect {
@@ -493,13 +489,12 @@ impl Options {
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
         let mut brought = Brought::by(self.office()?, draft.is_at_work)?;
-        draft.order.reached = draft.order.reached.max(brought.reached).max(Epoch(given.reached.unwrap_or(0)));
+        draft.order.reached = draft.order.reached.max(brought.reached).max(Epoch(given.told.reached.unwrap_or(0)));
         let request = Request { basis: draft.basis.clone(), subject: Subject::Order(draft.order.clone().into()) };
         let office = self.office()?;
         let risk = office.as_ref().map(|office| office.risk(&request)).transpose()?.flatten();
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
         explain(&visit, &invited, &draft, risk);
-        brought.warnings.iter().for_each(|warning| eprintln!("  {warning}"));
         self.warn_of_revocations()?;
         if (draft.stakes.is_loss() || repeat != Repeat::No || risk.is_some()) && !self.force {
             return Err(Problem::Loss.into());
@@ -510,22 +505,22 @@ impl Options {
         // If a quorum may have gone on without these peers, it may have had more amendments, and come to their epochs.
         let may_be_behind = draft.stakes.are_many_away && !draft.is_at_work || risk > Some(Risk::FolderIsCopy);
         let theirs = may_be_behind.then(|| visit.amendments()).transpose()?;
-        let check_amendments = |brought: &Brought| match (&theirs, given.reached) {
-            (Some(theirs), None) => brought.check_all_have_begun(theirs, draft.order.reached),
-            _ => Ok(()),
+        let settle = |brought: &mut Brought| {
+            let settled = theirs.iter().try_for_each(|theirs| brought.settle(&given.told, theirs, draft.order.reached));
+            settled.map(|()| brought.warn())
         };
-        check_amendments(&brought)?;
+        settle(&mut brought)?;
         if self.offline && self.force {
             // A refusal after the signing would cost a second trip to the key.
             let copies = visit.copies()?;
             given.spare.folder(&self.dir, &visit, &draft, copies)?;
         }
         let pasted = self.ask(&mut visit, &request)?.map(|line| text_or_file::<Approval>(&line)).transpose()?;
-        if let (Some(Approval { amendments, .. }), Some(theirs)) = (&pasted, &theirs) {
-            visit.are_genuine(amendments).then_some(()).ok_or(Problem::Forged)?;
-            brought = Brought::beyond(&theirs.newest, amendments.clone());
-            check_amendments(&brought)?;
-            brought.warnings.iter().for_each(|warning| eprintln!("  {warning}"));
+        if let (Some(Approval { record, .. }), Some(theirs)) = (&pasted, &theirs) {
+            let are_genuine = record.carried.iter().chain([&record.sent]).all(|it| visit.are_genuine(it));
+            are_genuine.then_some(()).ok_or(Problem::Forged)?;
+            (brought.record, brought.confirmed) = (record.clone(), theirs.newest.clone());
+            settle(&mut brought)?;
         }
         let look_again = |visit: &mut Visit| -> Result<(), Failure> {
             Ok((visit.still_holds(&draft)? && is_needed(visit)).then_some(()).ok_or(Problem::Stale)?)
@@ -539,9 +534,13 @@ impl Options {
         if !has_own_copy && visit.copies()? < draft.copies {
             return Err(Problem::Stale.into());
         }
-        self.office()?.map(|office| office.release(order.body.id.era)).transpose()?;
+        if let Some(office) = self.office()? {
+            office.release(order.body.id.era)?;
+            // The folder now expects the peers to have the order, so no failure may hold that back.
+            office.note_delivering(order.body.id.era).unwrap_or_else(|error| eprintln!("{error}"));
+        }
         let epoch = order.body.head.epoch;
-        visit.bring(brought.amendments);
+        visit.bring(brought.record.sent);
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = patience(&visit);
         match visit.deliver(order, patience)? {

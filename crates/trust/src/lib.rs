@@ -25,7 +25,7 @@ pub use gate::{Denial, Forged, Gate, MAX_ACQUAINTANCES};
 pub use invitation::Invitation;
 pub use key::{OrganiserKey, VolunteerKey};
 pub use name::{Name, NameError};
-pub use order::{Approval, Request, Subject};
+pub use order::{AmendmentRecord, Approval, Request, Subject};
 pub use organiser::Organiser;
 pub use pass::{Pass, Volunteer};
 pub use place::{MAX_PLACES, Place, PlaceError};

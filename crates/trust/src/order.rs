@@ -17,7 +17,7 @@ const APPROVAL: &str = "approval";
 /// An order with the most voters and the longest list of ids fits in this.
 const MAX_LETTERS: usize = 24_576;
 /// And an approval with the most amendments in this.
-const MAX_APPROVAL_LETTERS: usize = 49_152;
+const MAX_APPROVAL_LETTERS: usize = 98_304;
 
 /// A warrant, an order or an amendment that is yet to be signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -52,10 +52,20 @@ pub struct Approval {
     /// What an order supersedes besides the ids of its request.
     unseen: BTreeSet<u64>,
     signature: Signature,
-    /// With an order, all that the key has signed, since the peers who are left may have missed some. In the text they follow
-    /// the rest, where older releases ignore them.
+    /// Comes with an order. In the text it follows the rest, where older releases ignore what they do not know of it.
     #[serde(skip)]
-    pub amendments: Amendments,
+    pub record: AmendmentRecord,
+}
+
+/// What the key's folder knows of the run's amendments. The peers who are left for an order may have missed some.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AmendmentRecord {
+    /// Those that a command has delivered, or has set out to.
+    pub sent: Amendments,
+    /// The same and more, if the answer for those was printed, and may never have been pasted.
+    pub carried: Option<Amendments>,
+    /// Whether the folder is a copy, so that the key may have signed others.
+    pub is_copy: bool,
 }
 
 impl Request {
@@ -84,7 +94,7 @@ impl Request {
                 unseen = order.signed_ids().filter(|it| *it != id && !self.basis.signed_ids.contains(it)).collect();
             }
         }
-        Approval { id, unseen, signature, amendments: Amendments::default() }
+        Approval { id, unseen, signature, record: AmendmentRecord::default() }
     }
 
     /// The signed order, if the organiser of `run` gave `approval` for this very request.
@@ -136,8 +146,12 @@ impl FromStr for Approval {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        match text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text) {
-            Ok((approval, amendments)) => Ok(Self { amendments, ..approval }),
+        let older = |_| {
+            let (approval, sent) = text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text)?;
+            Ok::<_, TextError>((approval, AmendmentRecord { sent, ..AmendmentRecord::default() }))
+        };
+        match text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text).or_else(older) {
+            Ok((approval, record)) => Ok(Self { record, ..approval }),
             Err(_) => text::read_up_to(MAX_LETTERS, APPROVAL, text),
         }
     }
@@ -145,9 +159,6 @@ impl FromStr for Approval {
 
 impl fmt::Display for Approval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&match self.amendments.list() {
-            [] => text::write(APPROVAL, self),
-            _ => text::write(APPROVAL, &(self, &self.amendments)),
-        })
+        f.write_str(&text::write(APPROVAL, &(self, &self.record)))
     }
 }

@@ -179,6 +179,9 @@ impl Changes {
         if added.iter().any(|it| it.change == Change::Shape(Shape::None)) {
             added = [held_values(run, soon.min(from), &added), added].concat();
         }
+        if self.final_lr.is_none() && added.iter().any(|it| Some(it.change) == self.lr.map(Change::PeakRate)) {
+            added.extend(held_final_rate(&run.with(&added), from).filter(|_| from <= soon));
+        }
         let then = run.with(&added);
         check_schedules(&then, run, from)?;
         if self.resume
@@ -197,6 +200,16 @@ impl Changes {
 
     pub fn is_empty(&self) -> bool {
         self.named().is_empty() && self.withdraw.is_none()
+    }
+
+    /// Whether it would sign such a change only to keep a value as it is. Nothing is lost if a later one overtakes that.
+    pub fn only_holds(&self, change: Change) -> bool {
+        match change {
+            Change::PeakRate(_) => self.decay == Some(Shape::None) && self.lr.is_none(),
+            Change::WarmupSteps(_) => self.decay == Some(Shape::None) && self.warmup_epochs.is_none(),
+            Change::FinalRate(_) => self.lr.is_some() && self.final_lr.is_none(),
+            _ => false,
+        }
     }
 
     pub fn cools_down(&self) -> bool {
@@ -239,8 +252,7 @@ impl Changes {
 /// A cool-down takes its peak and its warm-up from the step at which it began, which a rollback moves. If the run is to stay at
 /// that peak, they are signed as they are `soon`, unless the `added` amendments name them.
 fn held_values(run: &Forecast, soon: Epoch, added: &[Amendment]) -> Vec<Amendment> {
-    let mut begun = Amendment::in_order(&run.list, |at| run.list[at].from <= soon).into_iter();
-    if !begun.any(|at| matches!(run.list[at].change, Change::CoolDown { .. })) {
+    if !has_cool_down(run, soon) {
         return Vec::new();
     }
     let schedule = run.settings_at(soon).schedule;
@@ -248,6 +260,18 @@ fn held_values(run: &Forecast, soon: Epoch, added: &[Amendment]) -> Vec<Amendmen
     let held =
         values.into_iter().filter(|&it| it != Change::WarmupSteps(0)).map(|change| Amendment { from: soon, change });
     held.filter(|it| !added.iter().any(|named| named.is_twin_of(it))).collect()
+}
+
+/// A new peak scales the final rate by its ratio to the cool-down's, so the result is signed too. For a later epoch that would
+/// undo the changes in between.
+fn held_final_rate(run: &Forecast, from: Epoch) -> Option<Amendment> {
+    let change = run.settings_at(from).value_of(Change::FinalRate(0.0))?;
+    (change != Change::FinalRate(0.0) && has_cool_down(run, from)).then_some(Amendment { from, change })
+}
+
+fn has_cool_down(run: &Forecast, epoch: Epoch) -> bool {
+    let mut begun = Amendment::in_order(&run.list, |at| run.list[at].from <= epoch).into_iter();
+    begun.any(|at| matches!(run.list[at].change, Change::CoolDown { .. }))
 }
 
 /// Those of the pending amendments that are meant. Each begins `soon`, and no later than what it withdraws.

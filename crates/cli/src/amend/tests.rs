@@ -83,7 +83,7 @@ impl Run {
         let again = parse(options).still_to_sign(&self.forecast());
         assert!(again == Ok(Vec::new()) || delay > 0 && again != Err(Mistake::NoChange), "{options}: {again:?}");
         self.seal(self.epoch + 1, self.closed);
-        check_effect(&self.charter, &self.course, first..list.len()).map_err(|it| it.to_string())
+        check_effect(&parse(options), &self.charter, &self.course, first..list.len()).map_err(|it| it.to_string())
     }
 
     fn after(version: u32, commands: &[&str]) -> Self {
@@ -140,6 +140,36 @@ fn rates_after_a_rollback(version: u32, schedule: &str, commands: &[&str]) -> Ve
 fn the_rate_at_which_a_cool_down_was_called_off_outlasts_a_rollback() {
     let schedule = "--decay linear --decay-epochs 40 --final-lr 0.125";
     assert_eq!(rates_after_a_rollback(3001, schedule, &["--cool-down 1000", "--decay none"]), [0.125; 10]);
+}
+
+/// The rate at which a cool-down from 0.5 to 0.25 ends, if `halving` follows it and both are rolled back.
+fn halved_final_rate(halving: &str) -> f64 {
+    let mut run = Run::after(3001, &["--decay linear --decay-epochs 20 --final-lr 0.5"]);
+    let checkpoint = run.clone();
+    run.steps(30);
+    ["--cool-down 40 --final-lr 0.25", halving].iter().for_each(|options| run.amend_late(options, 0).unwrap());
+    assert_eq!(run.steps(50)[49], 0.125);
+    run.course = checkpoint.course;
+    run.seal(run.epoch + 1, checkpoint.closed);
+    run.steps(50)[49]
+}
+
+#[test]
+fn a_final_rate_that_was_scaled_during_a_cool_down_outlasts_a_rollback() {
+    assert_eq!(halved_final_rate("--lr 0.25"), 0.125);
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 484")]
+fn so_does_one_that_was_scaled_for_a_later_epoch() {
+    assert_eq!(halved_final_rate("--lr 0.25 --from 45"), 0.125, "known issue WRONG 484");
+}
+
+#[test]
+fn a_cool_down_that_is_called_off_after_a_later_rate_has_begun_is_confirmed() {
+    let mut run = Run::after(3001, &["--cool-down 1000", "--lr 0.25 --from 10"]);
+    run.amend_late("--decay none", 12).unwrap();
+    assert_eq!(run.steps(3), [0.25; 3]);
 }
 
 #[test]
@@ -266,6 +296,14 @@ impl Diary {
         values
     }
 
+    /// The final rate that a `peak` gives `from` an epoch that is about to begin, if it follows a cool-down.
+    fn scaled_final_rate(mut self, run: &Run, from: u64, peak: f64) -> Option<f64> {
+        self.entries.entry(from).or_default().push(("lr", peak, None));
+        self.begin(&Run { epoch: from - 1, closed: run.closed + from - 1 - run.epoch, ..run.clone() });
+        let values = self.values();
+        Some(values["final-lr"]).filter(|&rate| rate > 0.0 && values.contains_key("cool-down"))
+    }
+
     /// The rate and the target of the next update, if there is one.
     fn next(&self, closed: u64) -> Option<(f64, f64)> {
         let values = self.values();
@@ -324,14 +362,17 @@ fn random_commands_delays_and_rollbacks_give_the_settings_that_the_guide_says() 
             let mut before = run.clone();
             let outcome = run.amend_late(&words, delay);
             if run.signed != before.signed {
-                diary.check_steps(&mut before, delay, &story);
                 let from = named.unwrap_or(soon);
+                let held =
+                    (option == "lr" && from <= soon).then(|| diary.clone().scaled_final_rate(&before, from, value));
+                diary.check_steps(&mut before, delay, &story);
                 if option == "withdraw" {
                     // Their places stay, so that a rollback finds the others.
                     diary.entries.entry(withdrawn).or_default().iter_mut().for_each(|entry| entry.0 = "withdrawn");
                     assert_eq!(outcome.is_ok(), withdrawn > run.epoch, "{story}");
                 } else {
                     diary.entries.entry(from).or_default().push((option, value, None));
+                    diary.entries.entry(from).or_default().extend(held.flatten().map(|it| ("final-lr", it, None)));
                     diary.begin(&run);
                     if from <= run.epoch + 1 {
                         let shown = match option {

@@ -1,69 +1,117 @@
 //! Keeps amendments in force through a recovery or a rollback, though the peers who are left may have missed some, or the
 //! epochs at which they began.
 
+use clap::Args;
+use clap::builder::BoolishValueParser;
 use swarmstep_node::office::{Office, OfficeError};
+use swarmstep_node::trust::AmendmentRecord;
 use swarmstep_node::visit::KnownAmendments;
 use swarmstep_protocol::{Amendment, Amendments, Epoch};
 
 use super::words;
 
-pub const MAY_LACK_SOME: &str = "AN AMENDMENT MAY BE LOST: the organiser's folder is a copy. If the key has signed one since, which these \
-    peers have missed too, give it again afterwards. `swarmstep amend` lists those that the run has.";
+/// What an order may need to be told, since no peer in reach can say it.
+#[derive(Args)]
+pub struct Told {
+    /// The highest epoch that anybody has seen. It is asked for if amendments may have begun among peers who are away
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..1 << 48))]
+    pub reached: Option<u64>,
+    /// Whether you pasted the answer for the last amendment that was signed offline. It is asked for if no peer in reach has that
+    #[arg(long, value_name = "yes|no", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pasted: Option<bool>,
+    /// With a copy of the organiser's folder: you have checked the amendments and the voters that it lists
+    #[arg(long)]
+    vouch: bool,
+}
 
 /// What the key's folder adds to all that the peers know.
 #[derive(Default)]
 pub struct Brought {
-    pub amendments: Amendments,
+    pub record: AmendmentRecord,
+    /// Those that are known to have been delivered.
+    pub confirmed: Amendments,
     /// An order must put the run beyond this epoch, or amendments that had begun would wait for theirs again.
     pub reached: Epoch,
-    /// What the organiser should know before agreeing.
-    pub warnings: Vec<String>,
 }
 
+/// What only the organiser can know. Each has the amendments that it is about.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "nothing here shows that the run got beyond epoch {reached}, but those who are away may have. So it is unknown whether these \
-     amendments had begun:{}\nNothing was ordered. Give --reached EPOCH with the highest epoch that anybody has seen, as in a \
-     trainer's log or in `swarmstep audit` of a peer's folder. Those up to it are then in force at once, and the others wait for their epochs",
-    String::from_iter(.changes.iter().map(|change| format!("\n  {change}")))
-)]
-pub struct MayHaveBegun {
-    reached: Epoch,
-    changes: Vec<String>,
+pub enum Unknown {
+    #[error(
+        "nothing here shows that the run got beyond epoch {0}, but those who are away may have. So it is unknown whether these \
+         amendments had begun:{1}\nGive --reached EPOCH with the highest epoch that anybody has seen, as in a trainer's log or in \
+         `swarmstep audit` of a peer's folder. Those up to it are then in force at once, and the others wait for their epochs"
+    )]
+    Reached(Epoch, String),
+    #[error(
+        "no peer in reach has these amendments, which were signed offline:{0}\nIf you pasted that answer, give --pasted yes, \
+         which delivers them. If not, give --pasted no, which leaves them out"
+    )]
+    Pasted(String),
+    #[error(
+        "the organiser's folder is a copy, so the key may have signed amendments and revocations since, which these peers have \
+         missed too. The run would have only these amendments:{0}\nIf one of the new voters was revoked, revoke them again \
+         first. If an amendment is missing, stop the trainers until you have given it again after the order. Then give --vouch"
+    )]
+    Forgotten(String),
 }
+
+/// All at once, since with an offline key each try takes a trip.
+#[derive(Debug, thiserror::Error)]
+#[error("{}.\nNothing was ordered", Vec::from_iter(.0.iter().map(Unknown::to_string)).join(".\nAlso, "))]
+pub struct Unknowns(Vec<Unknown>);
 
 impl Brought {
     /// A quorum that `is_at_work` has all that was ever confirmed, so what it lacks was only signed, and is left out.
     pub fn by(office: Option<Office>, is_at_work: bool) -> Result<Self, OfficeError> {
         let Some(office) = office else { return Ok(Self::default()) };
-        let (signed, (confirmed, reached)) = (office.amendments()?, office.confirmed_amendments()?);
-        let mut brought = match is_at_work || !signed.includes(&confirmed) {
-            true => Self { amendments: confirmed, ..Self::default() },
-            false => Self::beyond(&confirmed, signed),
-        };
-        if !is_at_work && !office.knows_all_volunteers()? {
-            brought.warnings.push(MAY_LACK_SOME.into());
+        let (mut record, (confirmed, reached)) = (office.amendment_record()?, office.confirmed_amendments()?);
+        if is_at_work {
+            record.sent = confirmed.clone();
         }
-        Ok(Self { reached, ..brought })
+        Ok(Self { record, confirmed, reached })
     }
 
-    /// All that the key has `signed`, with a warning for each amendment that is not `known` to have been delivered.
-    pub fn beyond(known: &Amendments, signed: Amendments) -> Self {
-        let warn = |&amendment| {
-            let change = words::pending(signed.list(), amendment);
-            format!("THIS ALSO DELIVERS AN AMENDMENT that the key has signed, and never seen confirmed: {change}.")
-        };
-        let warnings = signed.list().iter().skip(known.list().len()).map(warn).collect();
-        Self { amendments: signed, reached: Epoch(0), warnings }
+    /// Names each amendment that it delivers, and that is not known to have been delivered before.
+    pub fn warn(&self) {
+        let list = self.record.sent.list();
+        for &amendment in list.iter().skip(self.confirmed.list().len()) {
+            let change = words::pending(list, amendment);
+            eprintln!("  THIS ALSO DELIVERS AN AMENDMENT that the key has signed, and never seen confirmed: {change}.");
+        }
     }
 
-    /// Checks that no amendment, of these or the peers', is for a later epoch than the run is known to have `reached`.
-    pub fn check_all_have_begun(&self, theirs: &KnownAmendments, reached: Epoch) -> Result<(), MayHaveBegun> {
-        let list = if self.amendments.includes(&theirs.newest) { &self.amendments } else { &theirs.newest }.list();
-        let counted = Amendment::in_order(list, |_| true).into_iter().map(|at| list[at]);
-        let later = counted.filter(|it| it.from > reached.next()).map(|it| words::pending(list, it));
-        let unseen = (theirs.count > list.len()).then(|| "some that a peer has, and has not shown".into());
-        let changes = Vec::from_iter(later.chain(unseen));
-        if changes.is_empty() { Ok(()) } else { Err(MayHaveBegun { reached, changes }) }
+    /// Decides what is brought to peers that a quorum may have left behind, and that are known to have `reached` an epoch.
+    pub fn settle(&mut self, told: &Told, theirs: &KnownAmendments, reached: Epoch) -> Result<(), Unknowns> {
+        let mut unknowns = Vec::new();
+        let is_news = |carried: &Amendments| carried.includes(&theirs.newest) && *carried != theirs.newest;
+        match (self.record.carried.take().filter(is_news), told.pasted) {
+            (Some(carried), Some(true)) => self.record.sent = carried,
+            (Some(carried), None) => {
+                let known = self.record.sent.list().len().max(theirs.newest.list().len());
+                unknowns.push(Unknown::Pasted(lines(carried.list(), known..carried.list().len())));
+                self.record.sent = carried;
+            }
+            _ => {}
+        }
+        let list = if self.record.sent.includes(&theirs.newest) { &self.record.sent } else { &theirs.newest }.list();
+        if self.record.is_copy && !told.vouch {
+            unknowns.push(Unknown::Forgotten(if list.is_empty() {
+                " none".into()
+            } else {
+                lines(list, 0..list.len())
+            }));
+        }
+        let counted = Amendment::in_order(list, |_| true).into_iter();
+        let mut later = lines(list, counted.filter(|&at| list[at].from > reached.next()));
+        later.extend((theirs.count > list.len()).then_some("\n  some that a peer has, and has not shown"));
+        if !later.is_empty() && told.reached.is_none() {
+            unknowns.push(Unknown::Reached(reached, later));
+        }
+        if unknowns.is_empty() { Ok(()) } else { Err(Unknowns(unknowns)) }
     }
+}
+
+fn lines(list: &[Amendment], places: impl Iterator<Item = usize>) -> String {
+    places.map(|at| format!("\n  {}", words::pending(list, list[at]))).collect()
 }

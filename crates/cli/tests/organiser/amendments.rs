@@ -10,7 +10,7 @@ use crate::backups::shell;
 use crate::export::swarm;
 use crate::orders::{answering, name_in_office, with_offline_key};
 use crate::program::{Program, eventually};
-use crate::run::{Helper, RECIPE, Run};
+use crate::run::{Helper, Outcome, RECIPE, Run};
 use crate::trainer::Training;
 
 /// The first weight after these seals, if the rate was 1 before the epoch `from` and a quarter since.
@@ -354,4 +354,73 @@ fn a_listing_delivers_what_an_offline_key_has_signed_only_if_it_is_told_to() {
     });
     (0..2).for_each(|_| assert!(!run.succeed("amend --dir office").contains("and is ended")));
     assert!(run.succeed("amend --dir office --yes").contains("and is ended"));
+}
+
+/// Has a change signed offline, and does not paste the answer.
+fn sign_only(run: &Run, change: &str) {
+    answering(run, &format!("amend --dir first --offline {change}"), "swarmstep_request_", |request| {
+        run.succeed(&format!("sign {request} --dir office --yes"));
+        String::new()
+    });
+}
+
+/// The rate after Ada alone is recovered by `recover`. She has missed a rate of 0.25 that was pasted, and one of 8 is only signed.
+fn rate_after_a_recovery(pasted: &str, recover: fn(&Run, &str) -> Outcome) -> f64 {
+    let (run, [first, ada, ben], trainer, _) = swarm("");
+    drop(ada);
+    trainer.go_on();
+    assert!(with_offline_key(&run, "amend --dir first --offline --lr 0.25").succeeded);
+    sign_only(&run, "--lr 8");
+    let reached = trainer.seals().pop().unwrap().epoch.0 + 10;
+    drop((first, ben, trainer));
+    let ada = run.start("ada", "");
+    name_in_office(&run, &ada);
+    let refusal = recover(&run, &format!("--reached {reached}"));
+    ["lr will be 8", "--pasted no"].into_iter().for_each(|words| refusal.assert_refused(words));
+    run.attempt("sign --abandon --dir office");
+    let outcome = recover(&run, &format!("--reached {reached} --pasted {pasted}"));
+    assert!(outcome.succeeded, "{}", outcome.said);
+    next_rate(&run, &ada)
+}
+
+#[test]
+fn an_order_leaves_out_the_amendment_that_was_never_pasted_and_no_other() {
+    let recover = |run: &Run, told: &str| with_offline_key(run, &format!("recover --dir ada --force --offline {told}"));
+    assert_eq!(rate_after_a_recovery("no", recover), 0.25);
+}
+
+#[test]
+fn an_order_brings_an_amendment_that_may_have_been_pasted_only_if_it_is_told_to() {
+    let recover = |run: &Run, told: &str| run.attempt(&format!("recover --dir office --force --yes {told}"));
+    assert_eq!(rate_after_a_recovery("yes", recover), 8.0);
+}
+
+#[test]
+fn another_change_does_not_take_along_an_amendment_that_was_never_pasted() {
+    let (run, first) = Run::begin("");
+    name_in_office(&run, &first);
+    sign_only(&run, "--lr 8");
+    run.attempt("amend --dir office --pause --yes").assert_refused("IS LEFT OUT");
+    run.succeed("amend --dir office --pause --yes --force");
+    let said = run.succeed("amend --dir office");
+    assert!(said.contains("and is paused") && !said.contains("lr will be") && !said.contains("lr is"), "{said}");
+}
+
+#[test]
+fn a_backup_asks_before_its_order_gives_up_amendments_that_nothing_in_reach_has() {
+    let (run, [first, ada, ben], trainer, _) = swarm("");
+    name_in_office(&run, &first);
+    shell(&run, "cp -a office backup; cp -a office offline");
+    drop(ada);
+    run.succeed("amend --dir office --pause --yes");
+    drop((first, ben, trainer));
+    let ada = run.start("ada", "");
+    let offline = answering(&run, "recover --dir ada --force --offline", "swarmstep_request_", |request| {
+        run.succeed(&format!("sign {request} --dir offline --yes --force")).lines().last().unwrap().into()
+    });
+    offline.assert_refused("only these amendments: none");
+    let recover = format!("recover --dir backup --force --yes --peer {}", ada.place);
+    run.attempt(&recover).assert_refused("only these amendments: none");
+    assert_eq!(run.anchor("ada").id.era, 0);
+    run.succeed(&format!("{recover} --vouch"));
 }

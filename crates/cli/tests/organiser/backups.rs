@@ -72,7 +72,7 @@ fn a_backup_is_noticed_however_it_is_put_back_until_it_has_signed_an_order() {
         assert!(sign(&run, "office", "").succeeded, "a backup does not disturb its original");
         shell(&run, restore);
         sign(&run, "office", "").assert_refused(WARNING);
-        run.succeed("invite ada --dir office --no-vote");
+        run.succeed("invite ada --dir office --no-vote --vouch");
         sign(&run, "office", "").assert_refused(WARNING);
         assert!(sign(&run, "office", "--force").succeeded && sign(&run, "office", "").succeeded);
     }
@@ -97,7 +97,7 @@ fn orders_of_two_folders_that_know_nothing_of_each_other_lose_nothing_until_a_th
     drop((helpers, trainer));
     shell(&run, "cp -a office copy; rm -r trainer");
     let ada = run.start("ada", "");
-    run.succeed(&format!("recover --dir copy --yes --force --peer {}", ada.place));
+    run.succeed(&format!("recover --dir copy --yes --force --vouch --peer {}", ada.place));
     let (dan, trainer) = (run.join("dan", &ada, ""), Training::join(&run, &ada));
     let later = save_beyond(&run, &trainer, steps + 2, &["ada", "dan"]);
     drop((ada, dan, trainer));
@@ -161,7 +161,9 @@ fn a_list_of_volunteers_that_is_old_or_missing_is_noticed() {
         shell(&run, restore);
         run.attempt("invite dora --dir office").assert_refused("--vote or --no-vote");
         // The list is as long again.
-        ["ada", "ben", "cleo"].iter().for_each(|name| _ = run.succeed(&format!("invite {name} --dir office --vote")));
+        ["ada", "ben", "cleo"]
+            .iter()
+            .for_each(|name| _ = run.succeed(&format!("invite {name} --dir office --vote --vouch")));
         sign(&run, "office", "").assert_refused(WARNING);
         run.attempt("invite dora --dir office").assert_refused("--vote or --no-vote");
     }

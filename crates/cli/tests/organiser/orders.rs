@@ -16,7 +16,7 @@ use swarmstep_protocol::{Anchor, AnchorBody, Delivery, Epoch, PastFloor, Wish};
 
 use crate::backups::shell;
 use crate::export::swarm;
-use crate::program::{PATIENCE, eventually};
+use crate::program::{PATIENCE, Program, eventually};
 use crate::run::{Helper, Outcome, Run};
 use crate::trainer::Training;
 
@@ -653,4 +653,13 @@ fn an_order_that_fails_or_is_interrupted_before_its_delivery_is_not_expected_of_
     assert_eq!(backup.risk(&request).unwrap(), Some(Risk::FolderIsCopy));
     backup.release(request.signed_order(&backup.charter().run(), &approval).unwrap().body.id.era).unwrap();
     assert!(backup.knows_all_orders().unwrap() && backup.has_missed_order(&request.basis).unwrap());
+}
+
+#[test]
+fn an_order_whose_delivery_has_begun_cannot_be_abandoned() {
+    let (run, helpers, ..) = &swarm("");
+    name_in_office(run, &helpers[0]);
+    let rollback = format!("rollback --to {} --dir office --yes", run.anchor("first").floor.rank.epoch);
+    Program::start(run.command(&rollback)).says("Delivering the order");
+    run.attempt("sign --abandon --dir office").assert_refused("no order to abandon");
 }

@@ -111,7 +111,7 @@ fn revoke_after_missed_recovery(recovering: &str, revoking: &str) -> String {
     helpers.truncate(2);
     helpers.push(run.join("dan", &helpers[0], ""));
     copy_office(&run);
-    run.succeed(&format!("recover --dir {recovering} --yes --force --peer {}", helpers[0].place));
+    run.succeed(&format!("recover --dir {recovering} --yes --force --vouch --peer {}", helpers[0].place));
     drop(helpers);
 
     let (first, cleo) = (run.start("first", ""), run.start("cleo", ""));

@@ -2,7 +2,7 @@
 
 use serde::de::DeserializeOwned;
 use swarmstep_protocol::{Amendment, Amendments, Epoch, PeerKey};
-use swarmstep_trust::{Approval, Request};
+use swarmstep_trust::{AmendmentRecord, Approval, Request};
 
 use super::{Office, OfficeError};
 use crate::Ed25519Verifier;
@@ -29,13 +29,29 @@ impl Office {
     }
 
     /// Takes note that the signature of the last list has been printed, so that the organiser may choose not to deliver it.
-    pub fn note_carried(&self) -> Result<(), OfficeError> {
+    /// The swarm had shown the `earlier` ones.
+    pub fn note_carried(&self, earlier: &Amendments) -> Result<(), OfficeError> {
+        let (confirmed, epoch) = self.confirmed_amendments()?;
+        if earlier.includes(&confirmed) {
+            self.note_confirmed(earlier, epoch)?;
+        }
         Ok(file::write(&self.folder.join(CARRIED_FILE), &file::checksummed(&self.amendments()?))?)
     }
 
     /// Whether that is so of the last list.
     pub fn was_carried(&self) -> Result<bool, OfficeError> {
         Ok(self.read_or_default::<Amendments>(CARRIED_FILE)? == self.amendments()?)
+    }
+
+    /// What an order or a warrant can bring to peers that have missed it.
+    pub fn amendment_record(&self) -> Result<AmendmentRecord, OfficeError> {
+        let (signed, (confirmed, _)) = (self.amendments()?, self.confirmed_amendments()?);
+        let (sent, carried) = match signed.includes(&confirmed) && signed != confirmed {
+            true if self.was_carried()? => (confirmed, Some(signed)),
+            true => (signed, None),
+            false => (confirmed, None),
+        };
+        Ok(AmendmentRecord { sent, carried, is_copy: !self.knows_all_volunteers()? })
     }
 
     fn read_or_default<T: Default + DeserializeOwned>(&self, name: &str) -> Result<T, OfficeError> {

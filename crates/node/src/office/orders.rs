@@ -14,7 +14,7 @@ pub(super) const ORDERS_FILE: &str = "orders";
 pub(super) const WARRANTS_FILE: &str = "warrants";
 /// The eras of the orders that were signed here and never put in force.
 const WITHHELD_FILE: &str = "withheld-orders";
-/// The era up to which no order can be abandoned: peers have shown it, or it has made a copy of the folder sure of itself.
+/// The era up to which no order can be abandoned: peers may have it, or it has made a copy of the folder sure of itself.
 const FINAL_FILE: &str = "final-order";
 /// A new id is above every known one by a random number up to this, so that two copies of a folder choose different ones.
 const ID_SPREAD: u64 = 1 << 32;
@@ -134,6 +134,11 @@ impl Office {
             let _ = self.make_final(Some(era)).and_then(|()| Ok(sure.write(&self.folder)?));
         }
         Ok(())
+    }
+
+    /// Notes that a released order may reach a peer from now on, so that it cannot be abandoned.
+    pub fn note_delivering(&self, era: u64) -> Result<(), OfficeError> {
+        self.make_final(Some(era))
     }
 
     fn final_era(&self) -> Result<Option<u64>, OfficeError> {
