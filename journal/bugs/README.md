@@ -186,7 +186,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 386](wrong-386-optimizers-aims-are-dropped.md) | a connector dropped an optimizer's `maximize`, hooks and rates of 0 | fixed |
 | [WRONG 387](wrong-387-old-rotary-table.md) | a job computed with the rotary table of the run before | fixed |
 | [WRONG 388](wrong-388-quantized-weights.md) | a job took quantized `weights` for frozen ones | fixed |
-| [WRONG 390](wrong-390-consent-shows-the-first-traffic.md) | `train` asks for consent with the traffic of the run's first settings | **open** |
+| [WRONG 390](wrong-390-consent-shows-the-first-traffic.md) | `train` asks for consent with the traffic of the run's first settings | fixed |
 | [WRONG 393](wrong-393-dropped-batch-lives-in-a-buffer.md) | a dropped batch's garbage lived on in a buffer | fixed |
 | [WRONG 400](wrong-400-batch-with-no-pass-counts.md) | a batch with no backward pass counted under a connector | **narrowed** |
 | [WRONG 401](wrong-401-tried-wrapper-mixed-once.md) | a DDP wrapper that had been tried out still mixed one gradient | fixed |
@@ -201,8 +201,11 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 487](wrong-487-follow-skips-the-optimizers-state.md) | `export --follow --optimizer` takes a file without the optimizer's state for its own | fixed |
 | [WRONG 488](wrong-488-listing-ends-the-run.md) | `amend` with no change delivers an end that was never pasted | fixed |
 | [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md) | a busy loop that is cut off is told of an end that has been taken back | **open** |
-| [WRONG 521](wrong-521-export-trusts-a-voter-in-doubt.md) | `export` trusts a voter that is in doubt | **open** |
-| [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md) | a forced order puts in force an amendment that was never pasted | **open** |
+| [WRONG 521](wrong-521-export-trusts-a-voter-in-doubt.md) | `export` trusts a voter that is in doubt | fixed |
+| [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md) | a forced order puts in force an amendment that was never pasted | fixed |
+| [WRONG 610](wrong-610-backups-order-loses-an-amendment.md) | a forced order from a backup loses an amendment, and only warns | fixed |
+| [WRONG 611](wrong-611-abandoned-order-takes-force.md) | a rollback takes force after `sign --abandon` | fixed |
+| [WRONG 612](wrong-612-rival-amendment-wins-a-rollback.md) | at a rollback, a rival list of amendments can replace the confirmed one | **open** |
 | [WRONG 640](wrong-640-all-ranks-count-weighs-on-each.md) | a sum over all ranks' tokens weighed once for each rank | fixed |
 | [WRONG 641](wrong-641-cleared-batches-count.md) | batches counted though `zero_grad()` had cleared their gradients | fixed |
 | [WRONG 642](wrong-642-mean-times-its-share.md) | a mean that the loop multiplied by its tokens weighed by them again | fixed |
@@ -228,7 +231,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
 | [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | **narrowed** |
 | [HOLE 13](hole-13-order-names-a-revoked-voter.md) | `recover`, `rollback` and `sign` make a revoked volunteer a voter | fixed |
-| [HOLE 14](hole-14-invitations-from-a-backup.md) | from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation | **narrowed** |
+| [HOLE 14](hole-14-invitations-from-a-backup.md) | from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation | fixed |
 | [HOLE 100](hole-100-a-quorum-after-the-evening.md) | after one evening, one volunteer's machines are a quorum | **narrowed** |
 | [HOLE 101](hole-101-undelivered-revocation.md) | a revocation that reached nobody is shown as done | fixed |
 | [HOLE 102](hole-102-other-capitals.md) | other capitals give a revoked name a new invitation | fixed |
@@ -240,6 +243,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 237](hole-237-failed-read-loses-a-revocation.md) | one failed read loses a revocation | fixed |
 | [HOLE 291](hole-291-export-forgets-the-dht-switch.md) | `export` uses the public DHT although the folder remembers that it is off | fixed |
 | [HOLE 482](hole-482-pending-revocation-misses-a-later-invitation.md) | a backup's revocation that is delivered later misses the newest invitation | fixed |
+| [HOLE 614](hole-614-interrupted-revoke-in-a-backup.md) | in a backup, an interrupted `revoke` is later called done, and misses the invitation in use | fixed |
+| [HOLE 615](hole-615-upnp-false-turns-it-on.md) | `SWARMSTEP_UPNP=false` turns port forwarding on | fixed |
 
 ## Hangs and crashes
 
@@ -337,7 +342,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |
 | [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
 | [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | **open** |
-| [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | **open** |
+| [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | fixed |
+| [HANG 613](hang-613-trainer-away-at-the-end.md) | a trainer that is away at the run's end waits for voters who have left | **open** |
 | [HANG 645](hang-645-one-rank-draws-alone.md) | a job hung if one rank alone looked at a training batch | fixed |
 | [HANG 646](hang-646-rank-hangs-as-python-ends.md) | after SIGTERM to `torchrun`, rank 0 often never exited | fixed |
 | [HANG 670](hang-670-fitful-trainers-skip-epochs.md) | trainers of an uneven pace stalled for 40 s, and the epoch was skipped | fixed |

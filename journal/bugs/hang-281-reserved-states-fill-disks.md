@@ -41,4 +41,4 @@ It cannot tell that from a run in which another peer has taken the order and gon
 In an independent test, saving went on after three interrupted rollbacks on disks of under five states, also in a paused run and through a blackout.
 
 It found one more cost. If one of only three peers freezes between its copy and the delivery, the rollback no longer goes through as it did at 07173f4d. The command waits 90 s and says that the order may be in force,
-and a second one says that no peer in reach has heard of it. The order took force when the third peer woke, even after `sign --abandon`.
+and a second one says that no peer in reach has heard of it. The order took force when the third peer woke, even after `sign --abandon`, which [now refuses](wrong-611-abandoned-order-takes-force.md).

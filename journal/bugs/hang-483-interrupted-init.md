@@ -24,4 +24,4 @@ If it stops during its first few small files, `init` asks for a new folder. It d
 
 ## Attacks
 
-An independent test killed `init` at each of its 39 syncs. From the twelfth on, the run was whole after a second `init`. [A job with random first weights](hang-540-init-with-random-weights.md) cannot be finished.
+An independent test killed `init` at each of its 39 syncs. From the twelfth on, the run was whole after a second `init`. [A job with random first weights](hang-540-init-with-random-weights.md) could not be finished.

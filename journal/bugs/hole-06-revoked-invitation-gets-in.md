@@ -20,15 +20,18 @@ It asks the swarm first. If a peer proves that it has that revocation, the folde
 
 A folder that knows that it is a copy also revokes the name's next eight numbers. The original may have given those after revocations that it never delivered.
 
+`invite` gives a name no new invitation until a peer has the revocation of the last, so the swarm has a trace of each. An offline key is told so by `--vouch`.
+
 ## Tests
 
 In `crates/cli/tests/invitations.rs`: `a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered` and
 `a_folder_from_a_backup_revokes_the_invitations_that_were_given_since`. For a copy, `a_backup_revokes_invitations_that_followed_revocations_which_were_never_delivered`.
+For `invite`, `a_name_is_not_invited_again_until_the_swarm_has_its_revocation`.
 
 ## Cost
 
 One more kind of knock, and a new form of the line that `--offline` prints. Each `revoke` uses up a number, and adds about 100 bytes to
-every peer's list and to that line, which holds about 50. In a copy it uses up nine. Delivering one line twice now ends with an error.
+every peer's list and to that line, which holds about 700. In a copy it uses up nine. Delivering one line twice now ends with an error.
 
 ## Attacks
 
@@ -38,7 +41,7 @@ that `--deliver` called mistyped. It now refuses, and says to revoke without `--
 ## What is left
 
 If a revocation never reached the peers that are asked, the name was invited again, and the folder then goes back to before both without knowing it, nothing shows that the later invitation exists.
-That takes a snapshot of a whole disk, or a backup that is claimed against the guide. A copy that knows misses only what is over eight numbers ahead, as after another copy's undelivered revocation.
+The first takes a false `--vouch`, or peers that have been cut off since. The last takes a snapshot of a whole disk, or a backup that is claimed against the guide. A copy that knows misses only what is over eight numbers ahead, as after another copy's undelivered revocation.
 A margin in every folder would not help, since the forgotten revocation would have had it too. Run `revoke` once more for each time that may have happened. To close this, an invitation
 would have to carry its date, and a revocation to end every earlier one of a name. That was designed and not built: it changes the pass, by which peers of different
 versions tell each other so, and voters are struck off by their invitation's key, which such a revocation would not name. The expected failure is

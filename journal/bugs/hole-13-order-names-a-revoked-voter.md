@@ -26,4 +26,4 @@ The reproduction is `hole_13_revoked_voter.py`.
 A revocation that was signed and never delivered is now spread by these commands, as any peer would spread it. A run cannot be recovered from revoked peers
 alone: invite one of them again first. A folder from a backup may lack a revocation, which is [LOST 16](lost-16-restored-organiser-undoes-an-order.md): it says so, and takes `--force`.
 So does one whose [list alone is old or missing](hole-14-invitations-from-a-backup.md).
-It warns only until its first order, and can then [name a voter whose revocation it has forgotten](hole-14-invitations-from-a-backup.md#what-is-left).
+If many voters are away, it [asks before it names a voter whose revocation it may have forgotten](hole-14-invitations-from-a-backup.md#where-no-peer-can-say).

@@ -1,6 +1,6 @@
 # HOLE 14: from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation
 
-**Narrowed.** A copy of the organiser's folder revokes any name, guesses nobody's vote, and hands out no invitation that a peer in reach knows to be revoked.
+**Fixed.** A copy of the organiser's folder revokes any name, guesses nobody's vote, and hands out no invitation that a peer in reach knows to be revoked. Where no peer can say, it refuses.
 
 ## How it showed
 
@@ -44,17 +44,16 @@ At db6553c a tester gave orders among peers of 0e61a4b, with `organiser` invited
 
 The option `--vote`. A copy cannot tell a misspelt name from a forgotten one. A folder from whose list a line was deleted by hand must be claimed.
 
-## What is left
+## Where no peer can say
 
-**A backup that reaches no peer can hand out an invitation that was revoked since.** It says so. That invitation lets nobody in; invite the name again once a peer answers. Nothing on
-such a machine has any trace of the revocation, and to refuse would stop every invitation from a key that is kept offline. The expected failure is
-`a_backup_that_is_offline_hands_out_no_revoked_invitation`.
+A backup that reached no peer handed out an invitation that had been revoked since, with a warning. It now refuses unless it is given `--vouch`: `a_backup_that_is_offline_hands_out_no_revoked_invitation`.
+So an offline key whose folder was moved needs `claim`.
+
+An order from a backup could [make a voter](hole-13-order-names-a-revoked-voter.md) of a volunteer whose revocation both it and the peers in reach had missed. If a quorum may have gone on without those peers,
+it now names the new voters and [needs `--vouch`](wrong-610-backups-order-loses-an-amendment.md).
+
+## What is left
 
 A folder that [cannot tell that it is out of date](lost-16-restored-organiser-undoes-an-order.md#what-is-left) still does 1 and 2.
 
-**An order can [make a voter](hole-13-order-names-a-revoked-voter.md) of a volunteer whose revocation was signed, never delivered, and lost with the list.** A second tester of the operator's tools found it. Nothing has any trace of that revocation.
-The warning used to end with the folder's first order, and now comes with each until the folder is claimed: `a_folder_that_may_have_forgotten_a_revocation_says_so_with_every_order_until_it_is_claimed`. That is no fix.
-To refuse would make every order take `--force`, which also gives up saved checkpoints. Revoke such names again.
-
-No check can close these two cases of a backup. In each, the folder and all the peers in reach are bit for bit as they would be had the revocation never been signed, and in that run the command must do what it does.
-The first lets nobody in, and in the second `revoke` has never said "Revoked".
+Among most of the voters, a backup's order only warns of a revocation that was never delivered. That was never in force and `revoke` never said "Revoked", so the voters would seat that volunteer too.

@@ -22,4 +22,4 @@ It does not sign more by itself: the pending revocation may be an old one, after
 ## Attacks
 
 An independent test found a regression. A copy revoked a name offline, had the line delivered, and invited the name again. Every later command said to revoke it again, which would end the new invitation.
-That stops once the folder has invited the name (`a_backup_does_not_ask_to_revoke_a_name_that_it_has_invited_again`). A copy can revoke one name offline only six times. Online, 31 times held.
+That stops once the folder has invited the name (`a_backup_does_not_ask_to_revoke_a_name_that_it_has_invited_again`). A copy could revoke one name offline only six times, so the line now holds some 700 revocations (`a_backup_revokes_one_name_offline_many_times`). Online, 31 times held.

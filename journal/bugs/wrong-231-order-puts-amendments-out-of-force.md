@@ -29,8 +29,8 @@ In crates/cli/tests/organiser/amendments.rs: `a_rollback_keeps_in_force_what_had
 ## Cost, and what is left
 
 A forced order needs `--reached` in any run with a change still to come. If only an offline key knows of that change, the refusal comes after the first signature.
-A backup of the folder knows nothing of later amendments. If the peers have missed those too, no trace of them is left, and the command says that this may be so.
+A backup of the folder knows nothing of later amendments. If the peers have missed those too, no trace of them is left, so [the command asks](wrong-610-backups-order-loses-an-amendment.md).
 
 ## Attacks
 
-In an independent test, `--reached` with an offline key held. An offline order now also puts in force an amendment whose answer was never pasted. It names that, but nothing leaves it out while there is no quorum.
+In an independent test, `--reached` with an offline key held. It also found [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md).

@@ -20,4 +20,4 @@ The folder wrote `orders` before `withheld-orders`. A copy of the folder could n
 
 ## What is left
 
-After a kill in the moment between the release and the first message, the folder cannot know that no peer has the order. The refusals name `sign --abandon`.
+After a kill in the moment between the release and the first message, the folder cannot know that no peer has the order. It then takes [another order](wrong-611-abandoned-order-takes-force.md).

@@ -1,6 +1,6 @@
 # WRONG 521: `export` trusts a voter that is in doubt
 
-**Open.** It takes a snapshot of the first peer's whole disk, as [LOST 7](lost-07-old-disks-vote.md) does. Nothing saved is lost.
+**Fixed.** It took a snapshot of the first peer's whole disk, as [LOST 7](lost-07-old-disks-vote.md) does. Nothing saved was lost.
 
 ## How it showed
 
@@ -11,10 +11,15 @@ An independent test of the fix for LOST 7 found it, and 07173f4d has it too. The
 
 A voter in doubt fails every read, but goes on making anchors. A visitor makes no read, and takes a fresh anchor for proof (`crates/protocol/src/client/visitor/mod.rs`).
 
+## Fix
+
+A voter in doubt tells a visitor neither its anchor's age nor that it has no vote open. The log shows which voters could have gone on alone, and the visitor calls a floor the newest only if each of those has given one of the two proofs itself.
+The anchor stays fresh, so `amend` still works. The same word decides whether `export` says that nothing is saved, and whether `revoke` says who the voters are.
+
 ## Tests
 
-`outside/bugs/open/wrong_521_export_trusts_a_voter_in_doubt.py` is expected to fail.
+`a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved`, in `crates/cli/tests/organiser/export.rs`, and [the finder's script](../../outside/bugs/open/wrong_521_export_trusts_a_voter_in_doubt.py).
 
-## What is left
+## Cost
 
-No fix has been tried. The visitor would have to make the read too. A voter in doubt cannot simply call its anchor stale, since `amend` would then refuse to close the run.
+No message has changed, but the voter and the command must both have the fix. If such a voter cannot be dialled, `export` waits up to 16 s and then says that a newer checkpoint may exist.

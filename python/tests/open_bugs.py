@@ -11,18 +11,13 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
-    "wrong-484": "the final rate was",
-    "wrong-541": "after the recovery have the rates",
-    "wrong-521": "the newest saved checkpoint",
-    "wrong-390": "consent was asked for",
     "hole-100": "Ada's machines by themselves",
-    "hang-540": "is there already",
     "hang-200": "`recover --yes` exits 2",
     "lost-19": "the saved history now lacks epochs",
     "late-306": "MB",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
-ALWAYS_SHOWN = {"wrong-390", "hang-200"}
+ALWAYS_SHOWN = {"hang-200"}
 # These are fixed, and no quicker test shows them. Their scripts must pass.
 # `make bugs` plays the other fixed ones.
 FIXED = {"hang-130", "late-111"}

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Amendment, AmendmentError, Amendments, Change, Charter, Epoch, FakeSigner, Finish, Halt, Message, Peer, PeerKey,
-    Refusal, Signer,
+    Amendment, AmendmentError, Amendments, Anchor, Change, Charter, Epoch, FakeSigner, Finish, Halt, Message, Order,
+    Peer, PeerKey, Refusal, Signer, Voters,
 };
 
 use crate::RECOVERY;
@@ -71,6 +71,34 @@ fn of_two_rival_amendments_the_anchored_one_counts_and_the_others_peer_says_so()
         swarm.tamper = Box::new(Some);
         assert!(swarm.run(2 * RECOVERY, |swarm| swarm.peers().all(|peer| has_sealed(peer, &ours)), |_, _| {}));
         assert!(swarm.refusals.contains(&(None, Refusal::RivalAmendments)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 612")]
+fn the_anchored_one_still_counts_if_the_rivals_peer_returns_at_a_rollback_to_before_both() {
+    for loner in 0..=LONER {
+        let (mut swarm, other) = (crowd(0, charter(), LONER + 1, Duration::from_millis(200)), usize::from(loner == 0));
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(other).anchors().saved().is_some(), |_, _| {}));
+        let floor = swarm.peer(other).anchors().newest().floor;
+        swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner)).then_some(it));
+        let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(1000 * epochs)]));
+        deliver(&mut swarm, other, &ours);
+        deliver(&mut swarm, loner, &rival);
+        wait(&mut swarm, RECOVERY);
+        assert!(has_sealed(swarm.peer(other), &ours));
+
+        let newest = swarm.peer(other).anchors().newest();
+        let voters = Voters::new(swarm.peers().filter_map(Peer::voter));
+        let body = newest.overruled(&charter(), Order { era: 1, floor, head: None, reached: newest.reached, voters });
+        let order = Anchor::order(body, &[].into(), |digest| FakeSigner(ORGANISER).sign(digest));
+        swarm.tamper = Box::new(Some);
+        for to in 0..=LONER {
+            swarm.inject(Letter { from: 3, to, message: Message::order(order.clone()), payload: None });
+        }
+        let is_anchored = |peer: &Peer| peer.anchors().newest().backed.closed > floor.rank.closed + 3;
+        assert!(swarm.run(3 * RECOVERY, |swarm| swarm.peers().all(is_anchored), |_, _| {}));
+        assert!(!has_sealed(swarm.peer(other), &rival), "known issue WRONG 612");
     }
 }
 
@@ -172,17 +200,28 @@ fn a_peer_that_is_cut_off_through_a_resume_stops_telling_of_the_old_end() {
     assert!(swarm.peer(LONER).snapshot().finish.is_none(), "known issue WRONG 520");
 }
 
-#[test]
-fn a_peer_that_slept_through_the_end_is_told_of_it_beside_the_steward_though_the_others_have_left() {
+/// Whether a peer that has slept through the end is told of it, when only the first peer is left.
+fn is_sleeper_told_of_the_end(steward: Option<PeerKey>) -> bool {
     let mut charter = charter();
-    charter.clauses.steward = Some(id(0).key);
+    charter.clauses.steward = steward;
     let mut swarm = crowd(0, charter, LONER + 1, Duration::from_millis(200));
     halt_now(&mut swarm, &[Halt::Ended]);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(LONER).snapshot().tip.halt().is_some(), |_, _| {}));
     swarm.freeze(LONER, RECOVERY);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(1).snapshot().finish.is_some(), |_, _| {}));
     swarm.quit_together(&[1, 2, 3]);
-    assert!(swarm.run(3 * RECOVERY, |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}));
+    swarm.run(3 * RECOVERY, |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {})
+}
+
+#[test]
+fn a_peer_that_slept_through_the_end_is_told_of_it_beside_the_steward_though_the_others_have_left() {
+    assert!(is_sleeper_told_of_the_end(Some(id(0).key)));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 613")]
+fn so_is_one_in_a_run_with_no_steward() {
+    assert!(is_sleeper_told_of_the_end(None), "known issue HANG 613");
 }
 
 #[test]
