@@ -100,7 +100,8 @@ fn to_json(audit: &Audit) -> Value {
 }
 
 fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
-    writeln!(out, "run {} ({:.8}): {} seals verified\n", audit.charter.name, audit.charter.id(), audit.entries.len())?;
+    let name = audit.charter.name.replace(char::is_control, " ");
+    writeln!(out, "run {name} ({:.8}): {} seals verified\n", audit.charter.id(), audit.entries.len())?;
     for entry in &audit.entries {
         let Entry { seal, standing } = entry;
         for gap in audit.gaps.iter().filter(|gap| gap.before == seal.epoch && *standing == Standing::Kept) {

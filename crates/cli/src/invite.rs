@@ -113,10 +113,7 @@ impl Command {
             let found = match find_members(&invitations[0], &leads, &office.revoked()?, &dht_for(&self.dir))? {
                 Scouted::Members(found) => Some(found),
                 Scouted::Nobody if self.vouch || office.knows_all_volunteers()? => None,
-                Scouted::Nobody => {
-                    office.note_unsent((!is_renewal).then(|| first.clone()))?;
-                    return Err(Problem::MayBeRevoked.into());
-                }
+                Scouted::Nobody => return Err(Problem::MayBeRevoked.into()),
                 Scouted::Revoked => {
                     eprintln!("The swarm has a revocation of {first} that this folder lacked.");
                     office.catch_up_with_revocation(first)?;
@@ -167,6 +164,10 @@ impl Command {
     fn invite_one(&self, office: &Office, name: &Name, revoking: &BTreeSet<Name>) -> Result<(), Failure> {
         if revoking.contains(name) && !office.has_invited(name)? && !self.vouch {
             return Err(Problem::StillRevoking(name.clone()).into());
+        }
+        self.out.as_deref().map(|file| earlier_in(file, name, office).and_then(|_| Draft::new(file))).transpose()?;
+        if !office.has_invited(name)? {
+            office.note_unsent([name.clone()])?;
         }
         let (mut invitations, is_renewal) = self.issue(office, std::slice::from_ref(name))?;
         let invitation = invitations.remove(0);
@@ -257,19 +258,19 @@ fn with_members(
 /// Writes an invitation to a file that only its owner can read, and touches no other.
 fn keep(path: &Path, invitation: &Invitation, office: &Office) -> Result<(), Failure> {
     let name = invitation.volunteer().name;
-    let theirs = || {
-        let text = File::open(path).and_then(|file| io::read_to_string(file.take(MAX_INVITATION_BYTES)));
-        let earlier = text.ok().and_then(|text| text.parse::<Invitation>().ok());
-        earlier.filter(|earlier| earlier.run() == invitation.run() && earlier.volunteer().name == name)
-    };
-    if let Ok(found) = path.symlink_metadata() {
-        let earlier =
-            found.is_file().then(theirs).flatten().ok_or_else(|| Problem::Taken(path.into(), name.clone()))?;
-        if !office.lists(&earlier)? {
-            return Err(Problem::Later(path.into(), name).into());
-        }
+    if earlier_in(path, &name, office)?.map(|earlier| office.lists(&earlier)).transpose()? == Some(false) {
+        return Err(Problem::Later(path.into(), name).into());
     }
     Ok(Draft::new(path)?.finish(format!("{invitation}\n").as_bytes())?)
+}
+
+/// The invitation of `name`'s that is at a path, if anything is there. Anything else is refused.
+fn earlier_in(path: &Path, name: &Name, office: &Office) -> Result<Option<Invitation>, Problem> {
+    let Ok(found) = path.symlink_metadata() else { return Ok(None) };
+    let read = || File::open(path).and_then(|file| io::read_to_string(file.take(MAX_INVITATION_BYTES))).ok();
+    let earlier = found.is_file().then(read).flatten().and_then(|text| text.parse::<Invitation>().ok());
+    let theirs = earlier.filter(|it| it.run() == office.charter().run() && it.volunteer().name == *name);
+    theirs.map(Some).ok_or_else(|| Problem::Taken(path.into(), name.clone()))
 }
 
 /// A file that only its owner can read, and that appears whole or not at all.

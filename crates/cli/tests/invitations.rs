@@ -109,6 +109,15 @@ fn a_list_whose_invitations_were_never_written_is_invited_by_the_same_command() 
     assert!(again().is_empty());
 }
 
+#[test]
+fn an_invitation_that_cannot_be_written_is_not_listed() {
+    let (home, _peer) = run();
+    for file in ["no-such-folder/ada.txt", "peers"] {
+        complaint(swarmstep(home.path(), &["invite", "ada", "--out", file]));
+        assert!(!printed(swarmstep(home.path(), &["volunteers"])).contains("ada"));
+    }
+}
+
 /// The backup may lack a volunteer whose name differs only in capitals, whom an earlier release has invited since.
 #[test]
 fn a_backup_revokes_the_name_as_it_is_spelt_and_says_that_a_namesake_stays() {

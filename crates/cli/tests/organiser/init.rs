@@ -136,3 +136,11 @@ fn damaged_first_weights_are_not_used_but_fetched_again() {
     ada.program.says("is damaged");
     eventually("sound weights", || (fs::read(&path).ok()? == sound).then_some(()));
 }
+
+#[test]
+fn an_audit_prints_no_control_character_of_the_runs_name() {
+    let (run, first) = Run::begin_from(&RECIPE.replace("'test'", r#""a\u001b[2Jb""#), "");
+    let trainer = Training::join(&run, &first);
+    trainer.until(|seal| seal.closed == 2);
+    assert!(run.succeed("audit first").contains("run a [2Jb"));
+}

@@ -29,8 +29,13 @@ impl<'a> Floors<'a> {
         };
         let since = Vec::from_iter(self.orders.iter().filter(|it| era < it.id.era && it.id.era <= later.eras.order));
         // A floor that is older than an order's whole trail is before all that the order kept. With no trail it kept nothing.
+        // But a rollback that the peer has missed may have undone it first.
+        let is_known = |rollback: u64| rollback <= era || since.iter().any(|it| it.id.era == rollback);
         let keeps = |order: &AnchorBody| {
-            order.has_passed(floor).unwrap_or(order.floor.rank.epoch > floor.epoch && order.trail != Default::default())
+            let is_older = order.floor.rank.epoch > floor.epoch && order.trail != Default::default();
+            order
+                .has_passed(floor)
+                .unwrap_or(is_older && is_known(order.rollback) && is_known(order.floor.rank.rollback))
         };
         floor.epoch <= later.floor.epoch
             && (era == later.eras.order || since.iter().any(|it| it.id.era == later.eras.order))

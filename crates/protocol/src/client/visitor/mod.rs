@@ -185,8 +185,9 @@ impl Visitor {
         let has_all_orders = self.disk.anchors.last().is_none_or(|it| it.body.id.era <= self.survey.anchors.id().era);
         let on_disk = on_disk.filter(|_| has_all_orders || matches!(self.wish, Some(Wish::Seal(_))));
         if let Some(at) = on_disk.filter(|_| self.survey.has_settled() || is_deserted) {
-            let seal = self.disk.states.remove(at);
-            return Some(Ok(self.describe(seal, None)));
+            let copy = self.describe(self.disk.states[at].clone(), None);
+            self.disk.states.remove(at);
+            return Some(Ok(copy));
         }
         let is_sure = if self.is_for_order() { self.survey.has_searched_widely() } else { self.survey.has_settled() };
         if let Some(download) = self.download.as_mut().filter(|download| download.is_done() && is_sure) {
