@@ -206,6 +206,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 610](wrong-610-backups-order-loses-an-amendment.md) | a forced order from a backup loses an amendment, and only warns | fixed |
 | [WRONG 611](wrong-611-abandoned-order-takes-force.md) | a rollback takes force after `sign --abandon` | fixed |
 | [WRONG 612](wrong-612-rival-amendment-wins-a-rollback.md) | at a rollback, a rival list of amendments can replace the confirmed one | **open** |
+| [WRONG 616](wrong-616-order-for-overruled-peers-drops-an-amendment.md) | an order for overruled peers drops an amendment that was confirmed offline | fixed |
+| [WRONG 618](wrong-618-credit-misses-a-rollback.md) | `credit` counts undone epochs if its peer was off for two rollbacks | fixed |
+| [WRONG 619](wrong-619-three-small-false-words.md) | `export`, `invite` and `audit` each say a small false thing | fixed |
 | [WRONG 640](wrong-640-all-ranks-count-weighs-on-each.md) | a sum over all ranks' tokens weighed once for each rank | fixed |
 | [WRONG 641](wrong-641-cleared-batches-count.md) | batches counted though `zero_grad()` had cleared their gradients | fixed |
 | [WRONG 642](wrong-642-mean-times-its-share.md) | a mean that the loop multiplied by its tokens weighed by them again | fixed |
@@ -245,6 +248,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 482](hole-482-pending-revocation-misses-a-later-invitation.md) | a backup's revocation that is delivered later misses the newest invitation | fixed |
 | [HOLE 614](hole-614-interrupted-revoke-in-a-backup.md) | in a backup, an interrupted `revoke` is later called done, and misses the invitation in use | fixed |
 | [HOLE 615](hole-615-upnp-false-turns-it-on.md) | `SWARMSTEP_UPNP=false` turns port forwarding on | fixed |
+| [HOLE 617](hole-617-offline-recovery-forgets-revocations.md) | after a recovery with the key offline, a revoked volunteer gets in | fixed |
 
 ## Hangs and crashes
 

@@ -23,11 +23,13 @@ use crate::amend::through_orders::{Brought, Told};
 use crate::join::dht_for;
 use crate::meter::Meter;
 use crate::warrants::{self, Obstacle};
-use crate::{Failure, amend};
+use crate::{Failure, amend, revoke};
 
 /// How long the new voters get to make an anchor, besides the time to fetch a state over a slow link.
 const PATIENCE: Duration = Duration::from_secs(90);
 const SLOW_LINK: BytesPerSecond = BytesPerSecond(3_000_000);
+/// So many fill half of the longest answer that can be read back.
+const CARRIED_REVOCATIONS: usize = 360;
 
 const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS ARE GIVEN UP that came after it: no peer in reach has \
     heard of the last order that this key signed. If that was ever delivered, wait for a peer that has it, or name one with --peer. \
@@ -297,6 +299,7 @@ impl Sign {
         let run = &charter.name;
         let is_order = matches!(request.subject, Subject::Order(_));
         let record = if is_order { office.amendment_record()? } else { AmendmentRecord::default() };
+        let revocations = if request.voters().is_some() { office.revocations()? } else { Vec::new() };
         drop(office);
         match &request.subject {
             Subject::Warrant(warrant) => {
@@ -336,7 +339,13 @@ impl Sign {
         if let Subject::Amendments { earlier, .. } = &request.subject {
             office.note_carried(earlier)?;
         }
-        approval.record = record;
+        approval.record = AmendmentRecord { are_peers_overruled: risk > Some(Risk::FolderIsCopy), ..record };
+        if revocations.len() > CARRIED_REVOCATIONS {
+            eprintln!(
+                "ONLY THE LAST {CARRIED_REVOCATIONS} REVOCATIONS FIT in the answer. Give older ones again if the peers may lack them."
+            );
+        }
+        approval.revocations = revocations.into_iter().rev().take(CARRIED_REVOCATIONS).collect();
         writeln!(io::stdout(), "{approval}")?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
         if is_order {
@@ -357,7 +366,7 @@ impl Options {
         wish: Option<Wish>,
         question: fn(&mut Visit) -> Answer<T>,
     ) -> Result<(Visit, Answer<T>), Failure> {
-        self.office()?.map(|office| crate::revoke::deliver_pending(&office, &self.peers)).transpose()?;
+        self.office()?.map(|office| revoke::deliver_pending(&office, &self.peers)).transpose()?;
         let mut chosen = None;
         // Each further turn takes a revocation that the key has signed, but for one that chooses between two histories.
         loop {
@@ -409,7 +418,7 @@ impl Options {
             println!("{MAY_TRAIN_APART}");
         }
         self.warn_of_revocations()?;
-        let brought = Brought::by(self.office()?, false)?;
+        let brought = Brought::by(self.office()?)?;
         brought.warn();
         println!("  The new voters: {}.", names(visit, invited, next));
         let approval = match self.ask(visit, request)? {
@@ -420,6 +429,7 @@ impl Options {
             None => Office::open(&self.dir)?.approve(request, risk)?,
         };
         let warrant = request.signed_warrant(&run, &approval).ok_or(Problem::Forged)?;
+        revoke::deliver_carried(visit, &approval.revocations)?;
         visit.bring(brought.record.sent);
         eprintln!("Delivering the warrant, and waiting for the new voters' first anchor.");
         let is_in_effect = visit.deliver_warrant(warrant, patience(visit))?;
@@ -488,7 +498,7 @@ impl Options {
             Err(FetchError::Visit(VisitError::NoAnswer)) => Err(Problem::NoAnswer)?,
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
-        let mut brought = Brought::by(self.office()?, draft.is_at_work)?;
+        let mut brought = Brought::by(self.office()?)?;
         draft.order.reached = draft.order.reached.max(brought.reached).max(Epoch(given.told.reached.unwrap_or(0)));
         let request = Request { basis: draft.basis.clone(), subject: Subject::Order(draft.order.clone().into()) };
         let office = self.office()?;
@@ -503,24 +513,31 @@ impl Options {
             return Err(Problem::TooFewPeers.into());
         }
         // If a quorum may have gone on without these peers, it may have had more amendments, and come to their epochs.
-        let may_be_behind = draft.stakes.are_many_away && !draft.is_at_work || risk > Some(Risk::FolderIsCopy);
-        let theirs = may_be_behind.then(|| visit.amendments()).transpose()?;
-        let settle = |brought: &mut Brought| {
-            let settled = theirs.iter().try_for_each(|theirs| brought.settle(&given.told, theirs, draft.order.reached));
-            settled.map(|()| brought.warn())
+        let are_many_away = draft.stakes.are_many_away && !draft.is_at_work;
+        let settle = |brought: &mut Brought, visit: &mut Visit| -> Result<(), Failure> {
+            if are_many_away || brought.record.are_peers_overruled {
+                brought.settle(&given.told, &visit.amendments()?, draft.order.reached)?;
+            } else {
+                // They have all that was ever confirmed, so what they lack was only signed.
+                brought.record.sent = brought.confirmed.clone();
+            }
+            brought.warn();
+            Ok(())
         };
-        settle(&mut brought)?;
+        brought.record.are_peers_overruled = risk > Some(Risk::FolderIsCopy);
+        settle(&mut brought, &mut visit)?;
         if self.offline && self.force {
             // A refusal after the signing would cost a second trip to the key.
             let copies = visit.copies()?;
             given.spare.folder(&self.dir, &visit, &draft, copies)?;
         }
         let pasted = self.ask(&mut visit, &request)?.map(|line| text_or_file::<Approval>(&line)).transpose()?;
-        if let (Some(Approval { record, .. }), Some(theirs)) = (&pasted, &theirs) {
+        if let Some(Approval { record, revocations, .. }) = &pasted {
             let are_genuine = record.carried.iter().chain([&record.sent]).all(|it| visit.are_genuine(it));
             are_genuine.then_some(()).ok_or(Problem::Forged)?;
-            (brought.record, brought.confirmed) = (record.clone(), theirs.newest.clone());
-            settle(&mut brought)?;
+            (brought.record, brought.confirmed) = (record.clone(), visit.amendments()?.newest);
+            settle(&mut brought, &mut visit)?;
+            revoke::deliver_carried(&mut visit, revocations)?;
         }
         let look_again = |visit: &mut Visit| -> Result<(), Failure> {
             Ok((visit.still_holds(&draft)? && is_needed(visit)).then_some(()).ok_or(Problem::Stale)?)

@@ -14,7 +14,7 @@ use swarmstep_node::visit::Visit;
 use swarmstep_node::{Scouted, Unconfirmed, deliver, find_members, is_delivered, text_or_file};
 use swarmstep_protocol::Handover;
 
-pub use self::pending::{deliver_pending, warn_of_undelivered};
+pub use self::pending::{deliver_carried, deliver_pending, warn_of_undelivered};
 use crate::join::dht_for;
 use crate::names::{self, Spellings};
 use crate::{Failure, warrants};

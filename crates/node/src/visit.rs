@@ -318,7 +318,7 @@ impl Visit {
     }
 
     /// Keeps in touch with the swarm, and keeps the state on loan, while `work` waits for the user.
-    pub fn meanwhile<T: Send + 'static>(&mut self, work: fn() -> T) -> Result<T, FetchError> {
+    pub fn meanwhile<T: Send + 'static>(&mut self, work: impl FnOnce() -> T + Send + 'static) -> Result<T, FetchError> {
         let (done, result) = std::sync::mpsc::channel();
         std::thread::spawn(move || done.send(work()));
         self.until(|_| result.try_recv().ok())

@@ -10,6 +10,7 @@ use swarmstep_tensor::Hash;
 
 use crate::charter::Run;
 use crate::key::signed;
+use crate::revocation::Revocation;
 use crate::text::{self, TextError};
 
 const REQUEST: &str = "request";
@@ -55,6 +56,9 @@ pub struct Approval {
     /// Comes with an order. In the text it follows the rest, where older releases ignore what they do not know of it.
     #[serde(skip)]
     pub record: AmendmentRecord,
+    /// The key's revocations, which come after that, with a warrant too.
+    #[serde(skip)]
+    pub revocations: Vec<Revocation>,
 }
 
 /// What the key's folder knows of the run's amendments. The peers who are left for an order may have missed some.
@@ -66,6 +70,8 @@ pub struct AmendmentRecord {
     pub carried: Option<Amendments>,
     /// Whether the folder is a copy, so that the key may have signed others.
     pub is_copy: bool,
+    /// Whether the peers that were asked have missed an order or a warrant, under which others may have been amended.
+    pub are_peers_overruled: bool,
 }
 
 impl Request {
@@ -94,7 +100,7 @@ impl Request {
                 unseen = order.signed_ids().filter(|it| *it != id && !self.basis.signed_ids.contains(it)).collect();
             }
         }
-        Approval { id, unseen, signature, record: AmendmentRecord::default() }
+        Approval { id, unseen, signature, record: AmendmentRecord::default(), revocations: Vec::new() }
     }
 
     /// The signed order, if the organiser of `run` gave `approval` for this very request.
@@ -148,10 +154,10 @@ impl FromStr for Approval {
     fn from_str(text: &str) -> Result<Self, TextError> {
         let older = |_| {
             let (approval, sent) = text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text)?;
-            Ok::<_, TextError>((approval, AmendmentRecord { sent, ..AmendmentRecord::default() }))
+            Ok::<_, TextError>((approval, AmendmentRecord { sent, ..AmendmentRecord::default() }, Vec::new()))
         };
         match text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text).or_else(older) {
-            Ok((approval, record)) => Ok(Self { record, ..approval }),
+            Ok((approval, record, revocations)) => Ok(Self { record, revocations, ..approval }),
             Err(_) => text::read_up_to(MAX_LETTERS, APPROVAL, text),
         }
     }
@@ -159,6 +165,6 @@ impl FromStr for Approval {
 
 impl fmt::Display for Approval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&text::write(APPROVAL, &(self, &self.record)))
+        f.write_str(&text::write(APPROVAL, &(self, &self.record, &self.revocations)))
     }
 }

@@ -62,14 +62,10 @@ pub enum Unknown {
 pub struct Unknowns(Vec<Unknown>);
 
 impl Brought {
-    /// A quorum that `is_at_work` has all that was ever confirmed, so what it lacks was only signed, and is left out.
-    pub fn by(office: Option<Office>, is_at_work: bool) -> Result<Self, OfficeError> {
+    pub fn by(office: Option<Office>) -> Result<Self, OfficeError> {
         let Some(office) = office else { return Ok(Self::default()) };
-        let (mut record, (confirmed, reached)) = (office.amendment_record()?, office.confirmed_amendments()?);
-        if is_at_work {
-            record.sent = confirmed.clone();
-        }
-        Ok(Self { record, confirmed, reached })
+        let (confirmed, reached) = office.confirmed_amendments()?;
+        Ok(Self { record: office.amendment_record()?, confirmed, reached })
     }
 
     /// Names each amendment that it delivers, and that is not known to have been delivered before.

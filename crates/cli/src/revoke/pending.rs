@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use swarmstep_node::office::Office;
-use swarmstep_node::trust::{Name, Notice, Place};
+use swarmstep_node::trust::{Name, Notice, Place, Revocation};
+use swarmstep_node::visit::Visit;
 use swarmstep_node::{Scouted, deliver, find_members, is_delivered};
 
 use super::{IF_IT_VOTED, UNSEEN_INVITATIONS};
@@ -47,6 +48,19 @@ pub fn deliver_pending(office: &Office, peers: &[Place]) -> Result<BTreeSet<Name
         );
     }
     Ok(BTreeSet::new())
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("no peer has taken the revocations in that answer, so nothing was ordered: run this again")]
+struct NotTaken;
+
+/// Hands the revocations in an offline key's answer to the peers in reach. All who had them may be gone.
+pub fn deliver_carried(visit: &mut Visit, revocations: &[Revocation]) -> Result<(), Failure> {
+    let Some((&revocation, earlier)) = revocations.split_last() else { return Ok(()) };
+    let notice =
+        Notice { run: visit.charter().run(), revocation, earlier: earlier.into(), peers: visit.places_in_reach() };
+    let outcomes = visit.meanwhile(move || deliver(&notice, &[]))??;
+    Ok(outcomes.iter().any(|(_, outcome)| outcome.is_ok()).then_some(()).ok_or(NotTaken)?)
 }
 
 /// The names that a copy of the folder has revoked, and whose last revocation is not known to be news to the notice's peers.

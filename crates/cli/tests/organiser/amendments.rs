@@ -424,3 +424,27 @@ fn a_backup_asks_before_its_order_gives_up_amendments_that_nothing_in_reach_has(
     assert_eq!(run.anchor("ada").id.era, 0);
     run.succeed(&format!("{recover} --vouch"));
 }
+
+#[test]
+fn an_offline_keys_order_for_overruled_peers_does_not_drop_what_the_others_have_confirmed() {
+    let (run, helpers, trainer, _) = swarm("");
+    drop((helpers, trainer));
+    let ada = run.start("ada", "");
+    for command in ["recover --force", "amend --pause"] {
+        let outcome = with_offline_key(&run, &format!("{command} --dir ada --offline"));
+        assert!(outcome.succeeded, "{}", outcome.said);
+    }
+    drop(ada);
+    let first = run.start("first", "");
+    let (mut ben, trainer) = (run.start("ben", &format!("--peer {}", first.place)), Training::join(&run, &first));
+    ben.program.says("In step with the swarm");
+    let rollback = format!("rollback --to {} --force --reached 500", run.anchor("first").floor.rank.epoch);
+    run.attempt(&format!("{rollback} --dir office --yes --peer {}", first.place)).assert_refused("--pasted yes");
+    let outcome =
+        answering(&run, &format!("{rollback} --dir first --offline --pasted yes"), "swarmstep_request_", |it| {
+            run.succeed(&format!("sign {it} --dir office --yes --force")).lines().last().unwrap().into()
+        });
+    assert!(outcome.succeeded, "{}", outcome.said);
+    trainer.go_on();
+    eventually("the pause", || trainer.seals().pop().filter(|seal| seal.halt() == Some(Halt::Paused)));
+}

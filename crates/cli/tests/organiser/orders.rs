@@ -663,3 +663,26 @@ fn an_order_whose_delivery_has_begun_cannot_be_abandoned() {
     Program::start(run.command(&rollback)).says("Delivering the order");
     run.attempt("sign --abandon --dir office").assert_refused("no order to abandon");
 }
+
+#[test]
+fn an_offline_keys_order_brings_the_revocations_that_the_peers_have_missed() {
+    let (run, [first, ada, ben], trainer, _) = swarm("");
+    let invitation = run.invite("mal", &first);
+    drop(ada);
+    run.succeed(&format!("revoke mal --dir office --peer {}", first.place));
+    drop((first, ben, trainer));
+    let ada = run.start("ada", "");
+    let outcome = with_offline_key(&run, "recover --dir ada --force --offline");
+    assert!(outcome.succeeded, "{}", outcome.said);
+    let export = format!("export model.safetensors --invitation {invitation} --peer {}", ada.place);
+    run.attempt(&export).assert_refused("has revoked mal's");
+}
+
+#[test]
+fn an_older_checkpoint_is_called_saved_though_only_the_folders_own_disk_has_it() {
+    let (run, helpers, trainer, steps) = swarm("");
+    let epoch = past_floor(&run, &trainer, steps).epoch;
+    drop((helpers, trainer));
+    let said = run.succeed(&format!("export model.safetensors --dir first --epoch {epoch}"));
+    assert!(said.contains("a saved checkpoint"), "{said}");
+}

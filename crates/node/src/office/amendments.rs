@@ -51,7 +51,7 @@ impl Office {
             true => (signed, None),
             false => (confirmed, None),
         };
-        Ok(AmendmentRecord { sent, carried, is_copy: !self.knows_all_volunteers()? })
+        Ok(AmendmentRecord { sent, carried, is_copy: !self.knows_all_volunteers()?, are_peers_overruled: false })
     }
 
     fn read_or_default<T: Default + DeserializeOwned>(&self, name: &str) -> Result<T, OfficeError> {
