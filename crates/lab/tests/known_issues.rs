@@ -221,7 +221,6 @@ fn a_trainer_on_a_thin_link_that_leaves_as_it_applies_an_epoch_leaves_that_epoch
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 10")]
 fn so_does_the_only_dialable_trainer_though_its_update_takes_a_minute() {
     assert_last_epoch_is_left("up_mbit = 0.5", "up_mbit = 50, reachable = false", 1200);
 }
@@ -240,7 +239,7 @@ fn assert_last_epoch_is_left(link: &str, others_link: &str, duration_s: u32) {
         assert!(told(&played, leaver).any(|(_, _, seal)| seal == last));
         told(&played, stayer).any(|(_, _, seal)| seal == last)
     });
-    assert!(is_left, "known issue LATE 10: the other never gets the leaver's last state");
+    assert!(is_left, "the other never gets the leaver's last state");
 }
 
 #[test]

@@ -68,7 +68,8 @@ const FORECAST_DELAY: Duration = ms(750);
 /// A voter that is asked to leave stays for no longer than this to vote its successors in, and any peer to
 /// hand over its last update.
 const RESIGNING_LIMIT: Duration = ms(4000);
-/// A trainer may have stopped at an epoch at which the others will too. It stays so much longer while they fetch its update.
+/// A trainer may have stopped at an epoch at which the others will too. It stays so much longer while they fetch its update,
+/// and as long again whenever they have got more of it.
 const LAST_UPDATE_LIMIT: Duration = ms(21_000);
 
 /// The whole protocol of one peer.
@@ -123,8 +124,8 @@ enum Life {
     /// It has been asked to leave, and stays in its round while others need it. It neither trains nor tells epochs.
     Resigning {
         until: Time,
-        /// Whether it has had its [`LAST_UPDATE_LIMIT`], or gets none.
-        is_final: bool,
+        /// It gets another [`LAST_UPDATE_LIMIT`] if it is by then the only source of fewer chunks than this.
+        owed: usize,
     },
     Leaving,
     Left,
@@ -251,7 +252,8 @@ impl Peer {
             Event::Read(number) => self.begin_read(number),
             Event::Claimed => self.anchoring.on_claimed(),
             Event::Leave if self.life == Life::Running => {
-                self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT, is_final: !self.trains };
+                let owed = if self.trains { usize::MAX } else { 0 };
+                self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT, owed };
                 self.replica.is_leaving = true;
                 self.cx.wake_soon();
             }
@@ -529,16 +531,16 @@ impl Peer {
 
     /// Ends every call: delivers what this peer has sent to itself, and fills the uplink.
     fn settle(&mut self) {
-        if let Life::Resigning { until, is_final: false } = self.life
+        if let Life::Resigning { until, owed } = self.life
             && self.cx.now >= until
-            && self.has_last_copy_of_update()
+            && (1..owed).contains(&self.last_copies_of_update())
         {
-            self.life = Life::Resigning { until: until + LAST_UPDATE_LIMIT, is_final: true };
+            self.life = Life::Resigning { until: until + LAST_UPDATE_LIMIT, owed: self.last_copies_of_update() };
             // A user who is in a hurry does not wait so long.
             self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
         }
         if let Life::Resigning { until, .. } = self.life
-            && (self.cx.now >= until || !(self.anchoring.is_needed(&self.cx) || self.has_last_copy_of_update()))
+            && (self.cx.now >= until || !(self.anchoring.is_needed(&self.cx) || self.last_copies_of_update() > 0))
         {
             // A large state takes seconds to store, for which its round should not wait.
             if let Some(round) = self.round.as_ref().filter(|_| self.cx.one_state) {
@@ -572,11 +574,11 @@ impl Peer {
         }
     }
 
-    /// Whether the newest update would go with this peer, though others in its round still need it.
-    fn has_last_copy_of_update(&self) -> bool {
+    /// How many chunks of the newest update would go with this peer, though others in its round still need them.
+    fn last_copies_of_update(&self) -> usize {
         let tip = self.replica.tip();
-        tip.plan().roster.0.len() > 1
-            && tip.update_root().is_some_and(|root| self.exchange.is_sole_source(&self.cx, root))
+        let root = tip.update_root().filter(|_| tip.plan().roster.0.len() > 1);
+        root.map_or(0, |root| self.exchange.last_copies(&self.cx, root))
     }
 
     /// Sends chunks while there are any and there is room. True if room is left.

@@ -183,10 +183,10 @@ impl Blob {
         self.delivered.set(index, true);
     }
 
-    /// Whether it is whole, and has a chunk that nobody else is known to have.
-    pub fn has_last_copy(&self) -> bool {
+    /// If it is whole, how many of its chunks nobody else is known to have.
+    pub fn last_copies(&self) -> usize {
         let is_last = |(index, &copies)| copies == 0 && !self.delivered.contains(index);
-        self.whole.is_some() && (0..).zip(&self.copies).any(is_last)
+        if self.whole.is_some() { (0..).zip(&self.copies).filter(|&it| is_last(it)).count() } else { 0 }
     }
 
     pub fn is_partial(&self) -> bool {

@@ -102,11 +102,12 @@ impl Exchange {
         self.blobs.get_mut(&root).into_iter().for_each(|blob| blob.on_delivered(index));
     }
 
-    /// Whether a part of `root` may be nowhere else, while it is new or somebody is asking for it.
-    pub fn is_sole_source(&self, cx: &Context, root: Hash) -> bool {
-        self.blobs.get(&root).is_some_and(|blob| {
-            blob.has_last_copy() && cx.since(blob.progress_at.max(blob.wanted_at.unwrap_or_default())) < ASKING_GAP
-        })
+    /// How many chunks of `root` may be nowhere else, while it is new or somebody is asking for it.
+    pub fn last_copies(&self, cx: &Context, root: Hash) -> usize {
+        let blob = self.blobs.get(&root);
+        let wanted =
+            blob.filter(|blob| cx.since(blob.progress_at.max(blob.wanted_at.unwrap_or_default())) < ASKING_GAP);
+        wanted.map_or(0, |blob| blob.last_copies())
     }
 
     /// Gives back the orders that have waited too long.
