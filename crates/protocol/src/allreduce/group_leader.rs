@@ -233,6 +233,7 @@ impl GroupLeader {
         self.await_uploads(cx, word);
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
+        self.reducer.bar_barren(|seat| word.ask.exclude.contains(&Hash(plan.contact(seat).id.key.0)));
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
         for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });

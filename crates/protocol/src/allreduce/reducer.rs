@@ -285,6 +285,13 @@ impl Reducer {
         chunks.for_each(|chunk| _ = self.eviction.bar(layout.owner(chunk), Failing::Barren));
     }
 
+    /// Bars the owners that are said to withhold what they have vouched for.
+    pub fn bar_barren(&mut self, withholds: impl Fn(Seat) -> bool) {
+        for &seat in self.slices.keys().filter(|&&seat| withholds(seat)) {
+            self.eviction.bar(seat, Failing::Barren);
+        }
+    }
+
     /// Each owner's report, or `None` where it is missing or about another slice.
     fn reports(&self) -> impl Iterator<Item = Option<&Holding>> {
         self.slices.iter().map(|(seat, slice)| self.holdings.get(seat).filter(|holding| holding.slice == *slice))

@@ -268,7 +268,6 @@ fn a_peer_that_only_the_sole_dialable_one_can_reach_stands_in_for_it_as_the_owne
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 2")]
 fn an_owner_that_signs_its_sum_and_never_sends_it_on_is_replaced() {
     let closes = |liar: usize| {
         let mut swarm = crowd(0, charter(), 7, ms(200));
@@ -290,7 +289,7 @@ fn an_owner_that_signs_its_sum_and_never_sends_it_on_is_replaced() {
         };
         swarm.run(RECOVERY, |swarm| swarm.closed() >= goal, tap)
     };
-    assert!((0..7).all(closes), "known issue HANG 2: nobody knows whose part of the sum is missing");
+    assert!((0..7).all(closes));
 }
 
 fn is_part_of_a_sum(letter: &Letter) -> bool {

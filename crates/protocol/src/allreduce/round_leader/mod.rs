@@ -354,10 +354,11 @@ impl RoundLeader {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
             let norm = self.keepers.as_ref().and_then(|keepers| keepers.norm).filter(|_| orders.set.is_some());
             let magnitude = standard.as_ref().filter(|_| entry.group.is_some()).map(|it| it.median.norm.magnitude());
-            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some(), norm, magnitude);
+            let mut ask = entry.ask.clone();
+            ask.exclude.extend(self.sum.withholders(peer).map(|seat| Hash(plan.contact(seat).id.key.0)));
+            let gist = (orders.clone(), self.sum.renewals, ask.clone(), heads.is_some(), norm, magnitude);
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
                 let senders = self.sum.senders(entry.seat);
-                let ask = entry.ask.clone();
                 let brief = Brief {
                     view,
                     orders,

@@ -12,7 +12,7 @@ use crate::training::quota;
 use crate::training::quota::Size;
 use crate::transfer::Exchange;
 use crate::types::contribution::{Contribution, SampleSet};
-use crate::types::ids::{Samples, Seat};
+use crate::types::ids::{PeerId, Samples, Seat};
 use crate::types::layout::Layout;
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
@@ -46,6 +46,10 @@ pub(super) struct Sum {
     drafted_at: Time,
     /// Since when each receipt's group has said that all its parts were taken.
     delivered_at: BTreeMap<Hash, Time>,
+    /// The owners that have lacked each receipt's sum all the same.
+    missed_by: BTreeMap<Hash, BTreeSet<Seat>>,
+    /// The owners in each proposer's group who may be withholding sums that they have signed.
+    withholders: BTreeMap<PeerId, BTreeSet<Seat>>,
 }
 
 impl Sum {
@@ -59,6 +63,8 @@ impl Sum {
             draft: None,
             drafted_at: cx.now,
             delivered_at: BTreeMap::new(),
+            missed_by: BTreeMap::new(),
+            withholders: BTreeMap::new(),
         }
     }
 
@@ -75,19 +81,33 @@ impl Sum {
     }
 
     /// Takes the chunks from the owners that do not report one of these receipts' sums. The swarm may need every one.
+    /// Once two have lacked the same sum, those who should have sent it to them lose their chunks too.
     pub fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan, delivered: impl Iterator<Item = Hash>) {
         let mut accusers = BTreeMap::<Seat, BTreeSet<_>>::new();
         let delivered: Vec<Hash> = delivered.collect();
         self.delivered_at.retain(|stamp, _| delivered.contains(stamp));
+        self.missed_by.retain(|&stamp, _| self.receipts.get(stamp).is_some());
         for filed in delivered.into_iter().filter_map(|stamp| self.receipts.get(stamp)) {
             // The group has waited for that long before it said so.
             let taken_for = cx.since(*self.delivered_at.entry(filed.stamp).or_insert(cx.now)) + REPORT_PATIENCE;
             let invitation = plan.info_of(&filed.proposer.key).and_then(|info| info.invitation);
-            for owner in self.reducer.lacking(cx, plan, filed.id, taken_for) {
+            let lacking = self.reducer.lacking(cx, plan, filed.id, taken_for);
+            let missed_by = self.missed_by.entry(filed.stamp).or_default();
+            missed_by.extend(&lacking);
+            if let Some(layout) = self.reducer.layout().filter(|_| missed_by.len() > 1) {
+                let chunks = lacking.iter().flat_map(|&owner| layout.slice_of(owner));
+                self.withholders.entry(filed.proposer).or_default().extend(chunks.map(|it| filed.senders[it as usize]));
+            }
+            for owner in lacking {
                 accusers.entry(owner).or_default().insert(invitation);
             }
         }
         accusers.into_iter().for_each(|(owner, accusers)| self.reducer.bar_silent(plan, owner, &accusers));
+    }
+
+    /// Whom a group's proposer should take its chunks from.
+    pub fn withholders(&self, proposer: PeerId) -> impl Iterator<Item = Seat> {
+        self.withholders.get(&proposer).into_iter().flatten().copied()
     }
 
     /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set.

@@ -329,7 +329,7 @@ pub struct Brief {
 pub struct Ask {
     /// Name a set with this many samples.
     pub samples: Samples,
-    /// Leave these contributions out: another group has them.
+    /// Leave these contributions out: another group has them. An owner's key among them means that its sums do not arrive.
     pub exclude: Vec<Hash>,
     /// The receipt that has arrived.
     pub receipt: Option<Hash>,
