@@ -365,7 +365,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | **narrowed** |
 | [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | **narrowed** |
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
-| [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **narrowed** |
+| [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | fixed |
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
 | [LATE 13](late-13-swamped-downlinks.md) | a swarm on thin links kept falling apart | **narrowed** |

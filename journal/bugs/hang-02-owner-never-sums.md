@@ -1,6 +1,6 @@
 # HANG 2: one owner whose disk stalled stopped the whole swarm
 
-**Narrowed.** An owner that does not finish its sum, or does not report its parts, loses its chunks. One with changed code can still withhold a sum that it has signed.
+**Narrowed.** An owner that does not finish its sum, does not report its parts, or withholds its sum loses its chunks. A hung step at the only dialable peer still stops the run.
 
 ## How it showed
 
@@ -24,6 +24,9 @@ A closing round's 25 s grow by twice the host's last sum and last step, less 10 
 the senders' invitations, and in the second round on any group's (`Reducer::bar_silent`). The senders may be the liars, so this never bars the host, nor more than half of the invitations,
 and an invitation's word alone bars at most half of its own keys.
 
+**An owner that signs its sum and withholds it.** Once two owners of the second round have lacked a sum that its group calls delivered, the round's leader names those who should have sent their chunks,
+and the group's leader bars them (`Sum::bar_silent_owners`). Sound senders of those chunks lose theirs too, for that round. The keys travel in `Ask::exclude`, where older peers ignore them.
+
 **The only dialable peer.** If its sums are overdue, it deals every chunk of both rounds to one member that cannot be dialled (`Tenure::stand_in`).
 
 **Other work.** No seal waits for a peer whose own mark, step or sync is overdue ([HANG 21](hang-21-hung-mark-stops-the-host.md)). A host that fails goes to the back of the line ([HOLE 10](hole-10-claimed-uplinks-stall-the-run.md)).
@@ -33,7 +36,7 @@ and an invitation's word alone bars at most half of its own keys.
 `crates/protocol/tests/hostile/owners.rs`: `an_owner_whose_sums_never_end_holds_the_others_up_only_once`, and the control `owners_that_all_sum_slowly_close_epochs`.
 For slow machines, `machines_that_all_take_a_minute_for_a_sum_or_a_step_close_epochs`.
 There too are `an_owner_that_takes_parts_and_never_reports_them_is_replaced` and `the_others_go_on_when_the_sums_of_the_only_dialable_peer_never_end`.
-In `roles.rs`, `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` hangs nine kinds of work at each of five peers, of whom five, three or two can be dialled.
+`an_owner_that_signs_its_sum_and_never_sends_it_on_is_replaced` was an expected failure. In `roles.rs`, `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` hangs nine kinds of work at each of five peers, of whom five, three or two can be dialled.
 
 ## Cost
 
@@ -72,8 +75,8 @@ and `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` passes without
 
 ## What is left
 
-- A group's owner with changed code that signs its sum, never sends it on, and complains of nothing stops the run. The second round's owners lack the sum, and cannot say whose part is missing.
-  Nothing is lost. The organiser can revoke the member, but no warning names it.
+- An owner that withholds its sums costs every epoch 6 to 12 s and an upload. No warning names it.
 - If only one peer can be dialled and its *step* hangs, no epoch closes, just as if it were dead: it is the only decider, and the others cannot reach each other. Restart it, or have a second dialable peer.
 
-The expected failures, in `roles.rs`, are `an_owner_that_signs_its_sum_and_never_sends_it_on_is_replaced` and `the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends`.
+We tried letting that decider go by its two checkers' results. Three more epochs were sealed, which is all that the test asks. But the rosters then fell to one peer, and no anchor followed,
+so we did not keep it. The expected failure, in `roles.rs`, is `the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends`.
