@@ -347,6 +347,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
 | [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | **open** |
 | [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | fixed |
+| [HANG 590](hang-590-quic-panic-aborts-the-peer.md) | a panic in the QUIC library aborts the whole process | fixed |
 | [HANG 613](hang-613-trainer-away-at-the-end.md) | a trainer that is away at the run's end waits for voters who have left | **open** |
 | [HANG 645](hang-645-one-rank-draws-alone.md) | a job hung if one rank alone looked at a training batch | fixed |
 | [HANG 646](hang-646-rank-hangs-as-python-ends.md) | after SIGTERM to `torchrun`, rank 0 often never exited | fixed |

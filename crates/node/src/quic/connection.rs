@@ -3,26 +3,62 @@
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, ready};
 
 use futures::future::BoxFuture;
 use futures::{AsyncRead, AsyncWrite, FutureExt};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent};
-use noq::{Connection, ConnectionError, RecvStream, SendStream};
+use noq::{Connecting, RecvStream, SendStream};
 use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
+use super::breaker::Guarded;
 use super::prospects::{Failure, Prospects};
 use super::{WINDOW_BYTES, watchdog};
 use crate::admission::Presence;
 use crate::transport::Socket;
 
-type Halves = (SendStream, RecvStream);
-type Joined = Compat<tokio::io::Join<RecvStream, SendStream>>;
-type Opening = Option<BoxFuture<'static, Result<Halves, ConnectionError>>>;
+type Joined = Guarded<Compat<tokio::io::Join<RecvStream, SendStream>>>;
+pub(super) type WeakConnection = Weak<Guarded<noq::Connection>>;
+type Opening = Option<BoxFuture<'static, io::Result<Joined>>>;
 
-pub(super) fn join((send, receive): Halves) -> Joined {
-    tokio::io::join(receive, send).compat()
+/// A connection whose handshake has ended.
+#[derive(Clone)]
+pub(super) struct Connection(Arc<Guarded<noq::Connection>>);
+
+impl Connection {
+    pub(super) async fn establish(handshake: Guarded<Connecting>) -> io::Result<Self> {
+        let breaker = handshake.breaker.clone();
+        Ok(Self(Arc::new(breaker.guard(handshake.finish().await??))))
+    }
+
+    pub(super) fn downgrade(&self) -> WeakConnection {
+        Arc::downgrade(&self.0)
+    }
+
+    pub(super) fn with<R>(&self, call: impl FnOnce(&noq::Connection) -> R) -> io::Result<R> {
+        self.0.with(call)
+    }
+
+    pub(super) async fn open(&self) -> io::Result<Joined> {
+        Ok(self.join(self.0.wait(noq::Connection::open_bi).await??))
+    }
+
+    pub(super) async fn accept(&self) -> io::Result<Joined> {
+        Ok(self.join(self.0.wait(noq::Connection::accept_bi).await??))
+    }
+
+    fn join(&self, (send, receive): (SendStream, RecvStream)) -> Joined {
+        self.0.breaker.guard(tokio::io::join(receive, send).compat())
+    }
+
+    pub(super) async fn closed(&self) {
+        let _ = self.0.wait(|connection| connection.closed().boxed()).await;
+    }
+
+    pub(super) fn close(&self) {
+        let _ = self.with(|connection| connection.close(0u8.into(), b""));
+    }
 }
 
 /// The connection closes when the swarm and every stream have let go of this.
@@ -33,7 +69,7 @@ struct Held {
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.connection.close(0u8.into(), b"");
+        self.connection.close();
     }
 }
 
@@ -57,20 +93,20 @@ impl Muxer {
 
     pub(super) fn admit(self, presence: Presence) -> Self {
         self.held.presence.get_or_init(|| presence);
-        self.held.connection.set_receive_window(WINDOW_BYTES.into());
+        let _ = self.held.connection.with(|connection| connection.set_receive_window(WINDOW_BYTES.into()));
         self
     }
 }
 
-fn poll_opening<F: Future<Output = Result<Halves, ConnectionError>> + Send + 'static>(
+fn poll_opening<F: Future<Output = io::Result<Joined>> + Send + 'static>(
     held: &Arc<Held>,
     opening: &mut Opening,
     cx: &mut Context<'_>,
     open: fn(Connection) -> F,
 ) -> Poll<io::Result<Substream>> {
-    let halves = ready!(opening.get_or_insert_with(|| open(held.connection.clone()).boxed()).poll_unpin(cx));
+    let stream = ready!(opening.get_or_insert_with(|| open(held.connection.clone()).boxed()).poll_unpin(cx));
     *opening = None;
-    Poll::Ready(Ok(Substream { stream: join(halves?), _held: held.clone() }))
+    Poll::Ready(Ok(Substream { stream: stream?, _held: held.clone() }))
 }
 
 impl StreamMuxer for Muxer {
@@ -79,12 +115,12 @@ impl StreamMuxer for Muxer {
 
     fn poll_inbound(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<Substream>> {
         let Self { held, inbound, .. } = self.get_mut();
-        poll_opening(held, inbound, cx, |connection| async move { connection.accept_bi().await })
+        poll_opening(held, inbound, cx, |connection| async move { connection.accept().await })
     }
 
     fn poll_outbound(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<Substream>> {
         let Self { held, outbound, .. } = self.get_mut();
-        poll_opening(held, outbound, cx, |connection| async move { connection.open_bi().await })
+        poll_opening(held, outbound, cx, |connection| async move { connection.open().await })
     }
 
     fn poll(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<StreamMuxerEvent>> {

@@ -6,6 +6,7 @@
 //! idle, since the kernel closes it for a process that is killed, and nothing does that for QUIC. Only a [`Punch`] does
 //! without TCP.
 
+mod breaker;
 mod budget;
 mod connection;
 mod controller;
@@ -28,12 +29,13 @@ use std::time::Duration;
 use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::PeerId;
 use libp2p::identity::PublicKey;
-use noq::{ClientConfig, Connecting, Endpoint, EndpointConfig, ServerConfig, TokioRuntime, TransportConfig};
+use noq::{ClientConfig, Connecting, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
 use swarmstep_protocol::PeerKey;
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
-use self::connection::{Muxer, join};
+use self::breaker::{Breaker, Guarded};
+use self::connection::{Connection, Muxer};
 use self::controller::Controllers;
 use self::pairing::{Name, Pairing, Tag, tag_of};
 use self::prospects::{Failure, Prospects};
@@ -62,7 +64,7 @@ const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(10);
 pub(crate) struct Quic {
     identity: Identity,
     datagrams: Option<Datagrams>,
-    endpoint: OnceLock<Endpoint>,
+    endpoint: OnceLock<Arc<Guarded<Endpoint>>>,
     pairing: Pairing,
     prospects: Arc<Prospects>,
     pub sightings: Sightings,
@@ -71,7 +73,7 @@ pub(crate) struct Quic {
 /// A dial by QUIC that has been answered.
 pub(crate) struct Answered {
     address: SocketAddr,
-    connection: noq::Connection,
+    connection: Connection,
 }
 
 impl Quic {
@@ -87,23 +89,27 @@ impl Quic {
         let Some(bind) = &self.datagrams else { return };
         let mut transport = transport_config();
         transport.congestion_controller_factory(Controllers::start());
-        match bind(address).and_then(|socket| endpoint(&self.identity, EndpointConfig::default(), socket, transport)) {
-            Ok(endpoint) => self.pairing.answer_calls(self.endpoint.get_or_init(|| endpoint).clone()),
+        let (config, breaker) = (EndpointConfig::default(), Breaker::default());
+        match bind(address).and_then(|socket| endpoint(&self.identity, config, socket, transport, breaker.clone())) {
+            Ok(endpoint) => {
+                self.pairing.answer_calls(self.endpoint.get_or_init(|| breaker.guard(endpoint).into()).clone())
+            }
             Err(error) => warn!("using only TCP, since UDP port {} cannot be opened: {error}", address.port()),
         }
     }
 
     /// Sends the first packet of a dial, unless that is known to be of no use.
-    fn dial(&self, address: SocketAddr) -> Option<Connecting> {
+    fn dial(&self, address: SocketAddr) -> Option<Guarded<Connecting>> {
         let endpoint = self.endpoint.get().filter(|_| self.prospects.is_worth_trying(address))?;
-        let own = endpoint.local_addr().ok()?.ip();
+        let own = endpoint.with(Endpoint::local_addr).ok()?.ok()?.ip();
         let is_alike = own.is_ipv4() == address.is_ipv4() && own.is_loopback() == address.ip().is_loopback();
-        (own.is_unspecified() || is_alike).then(|| endpoint.connect(address, "peer").ok())?
+        let dial = || endpoint.with(|endpoint| endpoint.connect(address, "peer")).ok()?.ok();
+        (own.is_unspecified() || is_alike).then(dial)?.map(|dial| endpoint.breaker.guard(dial))
     }
 
     /// Waits a little for the answer, now that TCP has had one.
-    async fn answer_to(&self, address: SocketAddr, dial: Connecting) -> Option<Answered> {
-        let Ok(Ok(connection)) = timeout(self.prospects.patience(address), dial).await else {
+    async fn answer_to(&self, address: SocketAddr, dial: Guarded<Connecting>) -> Option<Answered> {
+        let Ok(Ok(connection)) = timeout(self.prospects.patience(address), Connection::establish(dial)).await else {
             debug!(%address, "no answer by UDP");
             self.prospects.on_failure(address, Failure::Unanswered);
             return None;
@@ -126,7 +132,7 @@ impl Quic {
         socket.flush().await?;
         // UDP may lead to another machine than TCP does, and only TCP will say so. So the watch begins now.
         let muxer = Muxer::new(connection.clone(), socket, Some((self.prospects.clone(), address)));
-        let presence = doorway.knock(key, join(connection.open_bi().await?)).await?;
+        let presence = doorway.knock(key, connection.open().await?).await?;
         self.sightings.add(key, &connection);
         Ok((peer, muxer.admit(presence)))
     }
@@ -144,7 +150,7 @@ impl Quic {
         };
         let (peer, key) = identify(&connection)?;
         let muxer = Muxer::new(connection.clone(), socket, None);
-        let presence = doorway.answer(key, join(connection.accept_bi().await?)).await?;
+        let presence = doorway.answer(key, connection.accept().await?).await?;
         self.sightings.add(key, &connection);
         Ok((peer, muxer.admit(presence)))
     }
@@ -152,12 +158,12 @@ impl Quic {
 
 impl Drop for Quic {
     fn drop(&mut self) {
-        self.endpoint.get().inspect(|endpoint| endpoint.close(0u8.into(), b""));
+        self.endpoint.get().inspect(|endpoint| _ = endpoint.with(|endpoint| endpoint.close(0u8.into(), b"")));
     }
 }
 
-fn identify(connection: &noq::Connection) -> io::Result<(PeerId, PeerKey)> {
-    let key = tls::key_of(connection).ok_or(io::ErrorKind::Unsupported)?;
+fn identify(connection: &Connection) -> io::Result<(PeerId, PeerKey)> {
+    let key = connection.with(tls::key_of)?.ok_or(io::ErrorKind::Unsupported)?;
     Ok((PublicKey::from(key.clone()).to_peer_id(), PeerKey(key.to_bytes())))
 }
 
@@ -183,6 +189,7 @@ fn endpoint(
     config: EndpointConfig,
     socket: Box<dyn noq::AsyncUdpSocket>,
     transport: TransportConfig,
+    breaker: Breaker,
 ) -> io::Result<Endpoint> {
     let ((client, server), transport) = (tls::configs(identity), Arc::new(transport));
     let (mut client, mut server) = (ClientConfig::new(Arc::new(client)), ServerConfig::with_crypto(Arc::new(server)));
@@ -190,7 +197,7 @@ fn endpoint(
     // A peer whose address has changed must dial afresh, since that is how it learns the new one.
     server.transport_config(transport).migration(false);
     server.max_incoming(pairing::MAX_CALLS).incoming_buffer_size(STRANGERS_WINDOW_BYTES.into());
-    let endpoint = Endpoint::new_with_abstract_socket(config, Some(server), socket, Arc::new(TokioRuntime))?;
+    let endpoint = Endpoint::new_with_abstract_socket(config, Some(server), socket, Arc::new(breaker))?;
     endpoint.set_default_client_config(client);
     Ok(endpoint)
 }

@@ -2,14 +2,17 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use noq::{Connection, Endpoint};
+use noq::{Endpoint, Incoming};
 use swarmstep_protocol::PeerKey;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::breaker::Guarded;
+use super::connection::Connection;
 use crate::admission::pool::{Pool, WhenFair, source_of};
 use crate::tuning::HANDSHAKE_TIMEOUT;
 
@@ -31,7 +34,8 @@ pub(super) enum Name {
 
 pub(super) fn tag_of(connection: &Connection) -> io::Result<Tag> {
     let mut tag = Tag::default();
-    connection.export_keying_material(&mut tag, b"swarmstep pairing", b"").or(Err(io::ErrorKind::Unsupported))?;
+    let exported = connection.with(|it| it.export_keying_material(&mut tag, b"swarmstep pairing", b""))?;
+    exported.or(Err(io::ErrorKind::Unsupported))?;
     Ok(tag)
 }
 
@@ -51,16 +55,18 @@ impl Pairing {
     }
 
     /// Starts a task that does so until the endpoint is closed.
-    pub(super) fn answer_calls(&self, endpoint: Endpoint) {
+    pub(super) fn answer_calls(&self, endpoint: Arc<Guarded<Endpoint>>) {
         let (pairing, pool, mut calls) = (self.clone(), Pool::new(MAX_CALLS, WhenFair::Evict), JoinSet::new());
         tokio::spawn(async move {
-            while let Some(call) = endpoint.accept().await {
+            while let Ok(Some(call)) = endpoint.wait(Endpoint::accept).await {
+                let (source, is_proven) =
+                    (source_of(call.remote_address().ip().to_canonical()), call.remote_address_validated());
+                let call = endpoint.breaker.guard(call);
                 while calls.try_join_next().is_some() {}
-                if calls.len() >= MAX_UNPROVEN_CALLS && !call.remote_address_validated() {
-                    let _ = call.retry();
+                if calls.len() >= MAX_UNPROVEN_CALLS && !is_proven {
+                    let _ = call.consume(|call| drop(call.retry()));
                     continue;
                 }
-                let source = source_of(call.remote_address().ip().to_canonical());
                 if let Some(call) = pool.admit(source, timeout(HANDSHAKE_TIMEOUT, pairing.clone().hand_over(call))) {
                     calls.spawn(call);
                 }
@@ -68,8 +74,9 @@ impl Pairing {
         });
     }
 
-    async fn hand_over(self, call: noq::Incoming) -> io::Result<()> {
-        let connection = call.await?;
+    async fn hand_over(self, call: Guarded<Incoming>) -> io::Result<()> {
+        let handshake = call.breaker.clone().guard(call.consume(Incoming::accept)??);
+        let connection = Connection::establish(handshake).await?;
         let names = [Name::Tag(tag_of(&connection)?), Name::Key(super::identify(&connection)?.1)];
         // The sender is in `self`, so the wait cannot fail.
         let _ = self.0.subscribe().wait_for(|claims| names.iter().any(|name| claims.contains_key(name))).await;

@@ -18,7 +18,7 @@ use libp2p::multiaddr::Protocol;
 use libp2p::{Multiaddr, PeerId};
 use swarmstep_protocol::PeerKey;
 
-use super::connection::{Muxer, join};
+use super::connection::{Connection, Muxer};
 use super::pairing::Name;
 use super::{Quic, identify};
 use crate::admission::Doorway;
@@ -47,14 +47,14 @@ impl Punch {
 async fn punch(quic: &Quic, doorway: Doorway, key: PeerKey, address: SocketAddr) -> io::Result<(PeerId, Muxer)> {
     let (dial, is_dialler) = (quic.dial(address).ok_or(io::ErrorKind::Unsupported)?, quic.identity.key() < key);
     let connection = match is_dialler {
-        true => dial.await?,
+        true => Connection::establish(dial).await?,
         false => quic.pairing.claim(Name::Key(key)).await.ok_or(io::ErrorKind::TimedOut)?,
     };
     let (peer, _) = Some(identify(&connection)?).filter(|(_, shown)| *shown == key).ok_or(io::ErrorKind::NotFound)?;
     let muxer = Muxer::unwatched(connection.clone());
     let presence = match is_dialler {
-        true => doorway.knock(key, join(connection.open_bi().await?)).await?,
-        false => doorway.answer(key, join(connection.accept_bi().await?)).await?,
+        true => doorway.knock(key, connection.open().await?).await?,
+        false => doorway.answer(key, connection.accept().await?).await?,
     };
     Ok((peer, muxer.admit(presence)))
 }

@@ -7,10 +7,10 @@ use std::io;
 use std::time::Duration;
 
 use futures::{AsyncReadExt, AsyncWriteExt, FutureExt};
-use noq::Connection;
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::debug;
 
+use super::connection::Connection;
 use crate::transport::Socket;
 
 const PING: u8 = 1;
@@ -33,7 +33,7 @@ pub(super) async fn watch(connection: Connection, mut socket: impl Socket, on_fa
             on_failure();
         }
     }
-    connection.close(0u8.into(), b"");
+    connection.close();
 }
 
 /// Fails if the socket closes first.
@@ -55,7 +55,7 @@ async fn until_udp_fails(connection: &Connection, socket: &mut impl Socket) -> i
                 look_count = look_count.wrapping_add(1);
                 if silence.should_ping(connection) {
                     // The same question goes both ways, since QUIC's own are ever further apart.
-                    connection.path(noq::PathId::ZERO).map(|path| path.ping());
+                    connection.with(|connection| connection.path(noq::PathId::ZERO).map(|path| path.ping()))?;
                     PING
                 } else if look_count.is_multiple_of(LOOKS_BETWEEN_KEEP_ALIVES) {
                     PONG
@@ -85,7 +85,7 @@ struct Silence {
 impl Silence {
     /// Ends the silence if it is over, and says whether an acknowledgement is owed.
     fn review(&mut self, connection: &Connection) -> bool {
-        let stats = connection.stats();
+        let Ok(stats) = connection.with(noq::Connection::stats) else { return false };
         let (acks, questions) = (stats.frame_rx.acks, stats.frame_tx.stream + stats.frame_tx.ping);
         if acks != self.acks {
             *self = Self { acks, questions, ..Self::default() };

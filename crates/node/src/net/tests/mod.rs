@@ -7,6 +7,7 @@ mod costs;
 mod crowding;
 mod moves;
 mod quic;
+mod quic_panics;
 pub(super) mod rig;
 mod scouting;
 

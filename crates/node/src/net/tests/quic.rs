@@ -9,16 +9,21 @@ use crate::transport;
 const CHUNK_BYTES: u64 = 4 * CHUNK_VALUES as u64;
 
 /// A host whose UDP goes through a meter, which can count it and block it.
-async fn metered() -> (Host, Arc<Meter>) {
+async fn metered(udp: transport::Datagrams) -> (Host, Arc<Meter>) {
     let meter = Meter::new(None);
-    (Host::with(Settings { datagrams: Some(meter.wrap_datagrams(transport::udp())), ..public() }).await, meter)
+    (Host::with(Settings { datagrams: Some(meter.wrap_datagrams(udp)), ..public() }).await, meter)
 }
 
 /// Two hosts with a session over QUIC, and the meter of the second, which runs on `runtime`. A dial gives QUIC half a
 /// second, which a starved machine may miss.
 async fn pair(runtime: &Handle) -> (Host, Host, Arc<Meter>) {
+    pair_over(runtime, transport::udp()).await
+}
+
+/// The same, with the second's UDP given.
+pub(super) async fn pair_over(runtime: &Handle, udp: transport::Datagrams) -> (Host, Host, Arc<Meter>) {
     for _ in 0..3 {
-        let (a, (mut b, udp)) = (Host::with(public()).await, runtime.spawn(metered()).await.unwrap());
+        let (a, (mut b, udp)) = (Host::with(public()).await, runtime.spawn(metered(udp.clone())).await.unwrap());
         a.send(b.contact(), 0, Some(full_chunk()));
         b.expect(a.id, 0).await;
         if udp.received_bytes() > CHUNK_BYTES {
@@ -39,7 +44,7 @@ async fn chunks_go_by_udp_in_both_directions() {
 #[tokio::test]
 async fn tcp_carries_them_if_either_end_has_no_udp() {
     for blocked in 0..2 {
-        let ((a, near), (mut b, far)) = (metered().await, metered().await);
+        let ((a, near), (mut b, far)) = (metered(transport::udp()).await, metered(transport::udp()).await);
         [&near, &far][blocked].allow(0);
         a.send(b.contact(), 0, Some(full_chunk()));
         b.expect(a.id, 0).await;

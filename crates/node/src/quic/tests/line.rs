@@ -148,7 +148,8 @@ impl World {
         let socket = Socket { plug: Plug { world: self.clone(), port }, timer: Box::pin(sleep(Duration::ZERO)) };
         let mut config = noq::EndpointConfig::default();
         config.rng_seed(Some([port as u8; 32]));
-        endpoint(&Identity::from_secret([port as u8; 32]), config, Box::new(socket), transport).unwrap()
+        endpoint(&Identity::from_secret([port as u8; 32]), config, Box::new(socket), transport, Default::default())
+            .unwrap()
     }
 }
 
