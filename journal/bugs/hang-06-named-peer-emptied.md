@@ -24,17 +24,17 @@ In `crates/node/tests/node/joining.rs`: `the_peer_that_invitations_name_comes_ba
 
 ## Cost
 
-One more kind of answer at the door, in version 17 of the wire. The search holds the peer's port, and at most 128 handshakes and four charters.
+One more kind of answer at the door, in version 17 of the wire. The search holds the peer's port, and at most 128 handshakes and 64 charters. Each calling volunteer may send one of over 1 MB at a time, and that may have 64 MB.
 
 ## Attacks
 
 From reading: a stranger is hung up on before it can send a parcel, and no caller can bring another charter. The peer knows no revocations yet, so a revoked member
 can bring the true charter, with addresses of its own choice. The invitation's places are still dialled, and the members still call.
 
+Four invitations could hold all four places for charters, by sending nothing, and later those for long ones, by sending 1 MB. Volunteers no longer share places for long charters. The tests, in
+`crates/node/src/net/tests/scouting.rs`, failed before: `four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer` and `members_that_stall_in_long_charters_do_not_keep_out_one_that_is_long_too`.
+
 ## What is left
 
 It must be started with `--listen` and its old port, and calls must get through: a router is asked to forward the port only once the peer has the charter.
 **No test reproduces it.** Otherwise give it a member's address with `--peer`.
-
-Four invitations could hold all four places for charters, by sending nothing. There are now 64, and only a caller that has sent 1 MB needs one of the four:
-see `four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer`, in `crates/node/src/net/tests/scouting.rs`. A longer charter can still be kept out by four.

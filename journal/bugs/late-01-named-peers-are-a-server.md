@@ -39,15 +39,14 @@ One hostile member could do five things, and each has a test that failed before,
 - Once named, hold a newcomer's search up until its patience ended, by never finishing the charter. The other places are now asked again meanwhile.
 - Once named, end that search by claiming another version while the honest members missed one call. That now counts only if nobody else helps.
 
-Those mends were then attacked in turn. Two more gaps are closed, with tests in `scouting.rs` that failed before.
+Those mends were then attacked in turn. These gaps are closed, with tests in `scouting.rs` that failed before.
 
 - A peer's directory had its 16 oldest connections, so a volunteer who held those hid all the others from `invite`. Volunteers now take turns there too (`net/members.rs`).
   The turns go by the pass that let each connection in, since a member can make a peer forget its list of passes by showing it 16,384 more.
 - A host name that could not be looked up did not count as silent, so one failed lookup and a member's refusal ended the search at once. It now does (`join.rs`).
 - A peer that had the charter stopped after 8 s if the only member that it had met claimed another version. If it knows a host name it now waits 23 s, and has looked that up by then.
-
-One gap is left. Its expected failure, in `scouting.rs`, is `nor_is_its_relay_to_a_member_that_has_announced_no_address`.
-A peer that has announced no address gives another's first, and that is taken for its own. So a member's relay to such a peer can still be named.
+- A peer that had announced no address gave another's first, and that was taken for its own, so a member's relay to it could be named. It now gives `0.0.0.0:0` first, which older versions pass over too
+  (`nor_is_its_relay_to_a_member_that_has_announced_no_address`).
 
 ## What is left
 

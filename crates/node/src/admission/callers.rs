@@ -3,6 +3,7 @@
 //! The peer that invitations name has only its own address to ask once its folder is lost, but the members go on
 //! dialling that. It answers [`Answer::NeedsCharter`], and the caller ends the connection with a [`Parcel`].
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use multistream_select::listener_select_proto;
 use serde::{Deserialize, Serialize};
 use swarmstep_trust::door::{self, Answer, Knock, Rebuff};
 use swarmstep_trust::{Gate, Invitation, SignedCharter, VolunteerKey};
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 use tracing::debug;
 
@@ -31,8 +33,9 @@ const MAX_HANDSHAKES: usize = 128;
 const MAX_PARCELS: usize = 64;
 /// The charter of a model with a billion parameters has less.
 const SHORT_PARCEL_BYTES: u64 = 1 << 20;
-/// So many may be as long as the longest charter. A caller gets such a place only once it has sent a short one's worth.
-const MAX_LONG_PARCELS: usize = 4;
+
+/// Each volunteer may send one longer parcel at a time. Places that all shared could be held by a few.
+type LongParcels = Mutex<HashMap<VolunteerKey, Arc<Semaphore>>>;
 
 /// It is followed by its length, as 64 bits. That is how it is found, since a dialler writes before it has its answer.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +45,7 @@ struct Parcel {
 }
 
 /// The caller's part.
-pub(super) async fn bring_charter(admission: Arc<Admission>, mut stream: impl Socket) -> io::Result<()> {
+pub(crate) async fn bring_charter(admission: Arc<Admission>, mut stream: impl Socket) -> io::Result<()> {
     let parcel = Parcel { charter: admission.charter.encode(), directory: admission.directory() };
     let bytes = postcard::to_stdvec(&parcel).expect("plain data always encodes");
     stream.write_all(&bytes).await?;
@@ -64,7 +67,7 @@ pub(crate) async fn await_charter(
     }
     let identity = Identity::generate();
     let (handshakes, parcels) = (Pool::new(MAX_HANDSHAKES, WhenFair::Evict), Pool::new(MAX_PARCELS, WhenFair::Refuse));
-    let long_parcels = &Pool::new(MAX_LONG_PARCELS, WhenFair::Refuse);
+    let long_parcels = &LongParcels::default();
     let (identity, parcels, mut calls) = (&identity, &parcels, FuturesUnordered::new());
     loop {
         tokio::select! {
@@ -109,12 +112,13 @@ async fn ask(
 async fn read(
     mut stream: impl Socket,
     caller: VolunteerKey,
-    long_parcels: &Pool<VolunteerKey>,
+    long_parcels: &LongParcels,
 ) -> Result<Vec<u8>, ErrandError> {
     let mut bytes = Vec::new();
     if (&mut stream).take(SHORT_PARCEL_BYTES).read_to_end(&mut bytes).await? as u64 == SHORT_PARCEL_BYTES {
-        let (mut rest, busy) = (stream.take(MAX_CHARTER_BYTES), || io::Error::from(io::ErrorKind::ResourceBusy));
-        long_parcels.admit(caller, rest.read_to_end(&mut bytes)).ok_or_else(busy)?.await.ok_or_else(busy)??;
+        let place = long_parcels.lock().await.entry(caller).or_insert_with(|| Semaphore::new(1).into()).clone();
+        let _held = place.try_acquire().map_err(|_| io::Error::from(io::ErrorKind::ResourceBusy))?;
+        stream.take(MAX_CHARTER_BYTES).read_to_end(&mut bytes).await?;
     }
     Ok(bytes)
 }

@@ -1,6 +1,6 @@
 //! What a peer tells an invited caller of where else to find the swarm.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::Scope;
@@ -17,6 +17,9 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
+    /// Stands first for a maker that announces no address, so that another's is not taken for its own.
+    pub(crate) const NO_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0));
+
     /// Those that are of use to somebody who knows its maker at `maker`. A far peer cannot aim anybody at their own network.
     pub(crate) fn addresses_from(self, maker: SocketAddr) -> impl Iterator<Item = SocketAddr> {
         let is_usable = move |it: &SocketAddr| {

@@ -120,7 +120,8 @@ impl Network {
         let mut turns: Vec<_> = self.sessions.links.values().filter_map(turn).collect();
         turns.sort_by_key(|(turn, _)| *turn);
         let (others, mut seen) = (turns.into_iter().map(|(_, address)| address), HashSet::new());
-        let addresses = self.announced.into_iter().chain(others).filter(|address| seen.insert(*address));
+        let own = self.announced.unwrap_or(Directory::NO_ADDRESS);
+        let addresses = std::iter::once(own).chain(others).filter(|address| seen.insert(*address));
         Directory { up_seconds: self.members.up_seconds, addresses: addresses.take(MAX_PLACES).collect() }
     }
 

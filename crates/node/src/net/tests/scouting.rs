@@ -1,5 +1,6 @@
 //! Members who try to choose what an invitation names, or to keep its bearer out once it names them.
 
+use futures::AsyncWriteExt;
 use swarmstep_trust::MAX_ACQUAINTANCES;
 use swarmstep_trust::door::Knock;
 use tokio::net::{TcpListener, TcpStream};
@@ -56,7 +57,6 @@ async fn a_members_relay_to_another_member_is_not_named_in_its_place() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue LATE 1")]
 async fn nor_is_its_relay_to_a_member_that_has_announced_no_address() {
     let mut named = host_of("ada", any_port()).await;
     let mut ben = Host::with(settings_of(Identity::generate(), "ours", "ben", VERSION)).await;
@@ -65,7 +65,7 @@ async fn nor_is_its_relay_to_a_member_that_has_announced_no_address() {
     let mal = host_of("mal", relay.address).await;
     connect(&mal, &mut ben).await;
     connect(&mal, &mut named).await;
-    assert!(!chosen(named.address, &[]).await.contains(&relay.address), "known issue LATE 1: the relay is named");
+    assert!(!chosen(named.address, &[]).await.contains(&relay.address), "the relay is named");
 }
 
 /// A way to `target` that hangs up on so many calls first, and ends no later one unless it `closes`.
@@ -203,4 +203,32 @@ async fn gets_the_charter_beside(stallers: u8, calls: usize) -> bool {
 async fn four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer() {
     assert!(gets_the_charter_beside(3, 25).await, "three leave a place free");
     assert!(gets_the_charter_beside(4, 5).await, "they hold every place for a charter");
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
+async fn members_that_stall_in_long_charters_do_not_keep_out_one_that_is_long_too() {
+    // More than the sockets hold, so that most of it has been read when a write ends.
+    const LONG_BYTES: usize = 24 << 20;
+    let listen = std::net::TcpListener::bind("127.0.6.5:0").unwrap().local_addr().unwrap();
+    let (own, honest) = (invitation("ours", "eve"), Host::with(public()).await);
+    let call = async {
+        let (mut tcp, mut streams) = (transport::tcp(), Vec::new());
+        for name in ["mal0", "mal1", "mal2", "mal3", "ada"] {
+            let identity = Identity::generate();
+            let knock = Knock::Enter(invitation("ours", name).pass(identity.key(), &identity));
+            let (.., mut stream) =
+                errand::knock(errand::dial(&mut tcp, listen), &identity, VERSION, knock).await.unwrap();
+            assert!(stream.write_all(&vec![0; LONG_BYTES]).await.is_ok(), "{name} was hung up on");
+            streams.push(stream);
+        }
+        let admission = honest.ask(|network| network.admission.clone()).await;
+        callers::bring_charter(admission, streams.pop().unwrap()).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(30)).await;
+    };
+    tokio::select! {
+        biased;
+        _ = callers::await_charter(transport::tcp(), listen, VERSION, &own) => {}
+        () = call => panic!("the charter was not taken"),
+    }
 }
