@@ -37,9 +37,12 @@ adds to that month's old count, so a peer may leave before its true cap. It star
 It was still dropped if the true month had begun while the peer was off. The same test now has that case, which failed before. So was what a new folder moved
 before its clock was first set. A month before 2026 is now known to be wrong: `what_a_new_folder_moves_before_its_clock_is_first_set_counts_in_the_true_month`, which failed before.
 
+So was what a running peer had moved when its clock was set some months ahead. That is now carried over, as `what_a_running_peer_has_moved_still_counts_when_its_clock_is_set_months_ahead` shows, which failed before.
+A peer whose machine sleeps through a whole calendar month looks the same, and counts those bytes twice.
+
 ## What is left
 
-A clock that is set forward from a month that could be true looks like a peer that was off meanwhile, unless the folder remembers a later month. What it moved is then not counted in
+A clock that is set forward by one month looks like the month's end. One that is set further while the peer is off, from a month that could be true, looks like a peer that was off meanwhile, unless the folder remembers a later month. What it moved is then not counted in
 the true month, which can see up to twice its cap. Set the clock before the first start. The expected failure is
 `what_a_new_folder_moves_while_its_clock_is_some_months_behind_counts_in_the_true_month`.
 

@@ -119,7 +119,12 @@ impl Account {
 
     /// Turns to the month that the clock shows, and tells the meter what is left.
     pub(crate) fn review(&mut self, today: Date) -> Result<(), MonthlyCap> {
-        let usage = self.usage().on(today);
+        let mut usage = self.usage().on(today);
+        if usage.month > next_month(self.opening.month) {
+            // A month that is skipped under a running peer shows that the clock was behind.
+            usage.bytes = usage.bytes.max(self.meter.moved_bytes() - self.moved_before);
+            usage.bytes_at_turn = usage.bytes;
+        }
         if usage.month != self.opening.month {
             (self.opening, self.moved_before) = (usage, self.meter.moved_bytes());
         }
@@ -218,6 +223,17 @@ mod tests {
     fn what_a_new_folder_moves_before_its_clock_is_first_set_counts_in_the_true_month() {
         assert_eq!(Usage::new(date(1970, 1, 1), 300).on(date(2027, 1, 5)).bytes, 300);
         assert_eq!(Usage::new(date(1970, 1, 1), 300).on(date(1970, 3, 5)).bytes, 0, "it is never set");
+    }
+
+    #[test]
+    fn what_a_running_peer_has_moved_still_counts_when_its_clock_is_set_months_ahead() {
+        let meter = Meter::new(None);
+        let mut account = Account::open(Usage::new(date(2026, 6, 1), 500), Some(2000), meter.clone()).unwrap();
+        meter.count_received(300);
+        account.review(date(2027, 1, 5)).unwrap();
+        assert_eq!(account.usage().bytes, 300);
+        account.review(date(2026, 6, 9)).unwrap();
+        assert_eq!(account.usage().bytes, 800, "it counts once if the clock was right after all");
     }
 
     #[test]
