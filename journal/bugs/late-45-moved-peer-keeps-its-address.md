@@ -19,8 +19,10 @@ In `crates/node/src/net/own_address.rs`, a peer dials the address that it has fo
 
 - If a member answers there, the two have met, and call backs correct both addresses. For that a peer now also calls back at its own address.
 - It takes another address only if its own used to lead to itself and no longer does, all its callers from as far away name the same new one, and its own dial of that reaches itself. A dial through a housemate's shortcut does not count.
+- After two failed dials, connections to the old address from before the first no longer count against the new one. A housemate's never leaves the router, and so outlasts the move.
+- Behind a router that cannot be dialled from inside it can check neither address. It moves if all its callers name the same new one, of the same IP version, and two volunteers are among them.
 
-The callers' word alone would not do: in a quiet swarm any member could then replace an address that works.
+One caller's word alone would not do: in a quiet swarm any member could then replace an address that works.
 
 ## Tests
 
@@ -30,21 +32,20 @@ They are in `crates/node/src/net/tests/moves.rs`. Three failed before: `a_peer_m
 ## Attacks
 
 A tester at 4fb538e moved the only dialable peer again and again: twice within 14 s, while it was paused, and behind a router that can be dialled from inside.
-It announced the right address within about 25 s each time, except with [a second peer in its house](#what-is-left).
+It announced the right address within about 25 s each time, except with a second peer in its house, where the old one was still announced after 84 s and 144 s.
+`a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has_lasted` and `without_hairpinning_a_peer_takes_the_address_at_which_two_volunteers_have_called` failed before the last two rules.
+Those were tested with relays for addresses, and not in network namespaces.
 
 ## Cost
 
-One more handshake every 20 s for each dialable peer, with itself.
+One more handshake every 20 s for each dialable peer, with itself. Beside a housemate, a move takes up to 40 s.
+Two hostile volunteers who are the only callers of a peer without hairpinning can have their relay announced.
 
 ## What is left
 
-Behind a router that cannot be dialled from inside, a peer cannot tell a move from a member's lie. If it has nobody to dial, it keeps its old address until it is restarted. So does one whose callers disagree, for as long as they do.
+Behind a router that cannot be dialled from inside, a peer whose callers are all one volunteer's cannot tell a move from a lie. If it has nobody to dial, it keeps its old address until it is restarted. So does one whose callers disagree, for as long as they do.
 The others find it by its host name and train, but the rosters give a dead address.
 `a_peer_with_nobody_to_dial_announces_its_new_address_without_hairpinning` is expected to fail.
-
-A second peer in the same house, which has joined by the public name, is such a caller. Its connection to the old address never leaves the router, so it outlasts the move and goes on naming that address.
-The tester saw the old one still announced after 84 s and 144 s, as long as the two runs were watched, though everybody trained again within 30 s. Restarting the housemate mended it within a second.
-`a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has_lasted` is expected to fail. No fix has been tried. `successor_of` could leave out links that name the lost address, or count only each caller's newest link.
 
 From reading, a member that can be dialled can still have a false address announced, as it could before: it asks for a call back, lies about where that came from, and confirms the lie with a call of its own.
 The peer's next call to an honest member puts that right.

@@ -150,7 +150,7 @@ impl Reach {
         }
     }
 
-    /// This peer has seen for itself that its address leads here no more, and that `address` does.
+    /// Its address leads here no more, and `address` does.
     pub(super) fn moved_to(&mut self, address: SocketAddr) {
         let seen_as = self.seen_as.filter(|ip| *ip == address.ip());
         self.settle(Some(address), seen_as, false);

@@ -123,7 +123,6 @@ async fn a_peer_with_nobody_to_dial_announces_its_new_address_without_hairpinnin
 
 /// A housemate's connection through the router outlasts the move, as one through a relay does.
 #[tokio::test]
-#[should_panic(expected = "known issue LATE 45")]
 async fn a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has_lasted() {
     let (peer, old) = dialable().await;
     let _housemate = caller_at(&old).await;
@@ -132,7 +131,33 @@ async fn a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has
     let new = Relay::to(peer.address, FAST).await;
     let _caller = caller_at(&new).await;
     after_a_check(&peer).await;
-    assert!(after_a_check(&peer).await == Some(new.address), "known issue LATE 45: it keeps the old one");
+    assert_eq!(after_a_check(&peer).await, Some(new.address));
+}
+
+#[tokio::test]
+async fn one_failed_dial_does_not_outweigh_a_connection_to_the_address() {
+    let (peer, door) = dialable().await;
+    let _callers = (caller_at(&door).await, caller_at(&Relay::to(peer.address, FAST).await).await);
+    for target in [peer.address, nowhere(), peer.address, nowhere()] {
+        door.lead_to(target);
+        assert_eq!(after_a_check(&peer).await, Some(door.address));
+    }
+}
+
+#[tokio::test]
+async fn without_hairpinning_a_peer_takes_the_address_at_which_two_volunteers_have_called() {
+    let peer = Host::new().await;
+    peer.order(|network| network.reach.dialled_at(nowhere()));
+    let (new, mut callers) = (Relay::to(peer.address, FAST).await, Vec::new());
+    for (name, announced) in [("ben", nowhere()), ("ben", nowhere()), ("cai", new.address)] {
+        let settings = settings_of(Identity::generate(), "ours", name, VERSION);
+        let mut caller = Host::with(Settings { public_address: Some(any_port()), ..settings }).await;
+        caller.greet(new.address);
+        assert!(matches!(caller.news().await, Met(_)));
+        callers.push(caller);
+        after_a_check(&peer).await;
+        assert_eq!(after_a_check(&peer).await, Some(announced), "with {} callers", callers.len());
+    }
 }
 
 #[tokio::test]
