@@ -18,6 +18,7 @@ use crate::*;
 
 mod in_time;
 mod recoveries;
+mod witnesses;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Conduct {

@@ -137,7 +137,16 @@ impl Visitor {
         let better = BTreeSet::from_iter(self.newest_states().map(|(_, held)| held).filter(|&held| held > theirs));
         let head = self.survey.anchors.newest().head;
         let borrow = if self.survey.is_fresh() { Borrow::NewestFrom(head) } else { Borrow::Newest };
-        (better.len() <= self.turn()).then_some(borrow)
+        (better.len() <= self.turn() && !self.lacks_witnesses(theirs.1)).then_some(borrow)
+    }
+
+    /// Whether a state is wished for as the newest beside a quorum, and is neither the anchored head nor held by two
+    /// voters. One member can make itself the only decider of an inherited round, and seal any state there.
+    fn lacks_witnesses(&self, state: Rank) -> bool {
+        let (voters, head) = (self.survey.anchors.voters(), self.survey.anchors.newest().head);
+        let witnesses = self.survey.holders_of(state).map(|peer| peer.key).filter(|key| voters.get(key).is_some());
+        let is_guarded = self.wish == Some(Wish::Newest) && self.survey.is_fresh() && !voters.are_few();
+        is_guarded && state != head && BTreeSet::from_iter(witnesses).len() < 2
     }
 
     /// Whether the last of these seals is what was asked for.
@@ -156,6 +165,7 @@ impl Visitor {
                 chain.extend(seals.to_vec(), self.charter.staleness).is_ok()
                     && chain.tip().hash() == last.hash()
                     && chain.is_inherited_from(head.seal, None)
+                    && (last.rank() == head || !self.lacks_witnesses(last.rank()))
             }
         }
     }
