@@ -126,7 +126,6 @@ fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_no
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 57")]
 fn frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_through() {
     let (mut cx, mut uplink, _) = sending_to(4, Uplink::send);
     uplink.send(&mut cx, peer(5).into(), Label::Filler, chunks(1.0).remove(0));
@@ -135,7 +134,7 @@ fn frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_th
     for _ in 0..20 {
         cx.set_time(cx.now + ms(250));
     }
-    assert!(uplink.is_sound(&cx) && uplink.promised(&cx) == uplink.advertised(), "known issue LATE 57");
+    assert!(uplink.is_sound(&cx) && uplink.promised(&cx) == uplink.advertised());
 }
 
 #[test]

@@ -135,11 +135,13 @@ impl Uplink {
             && self.slowed_at.is_none_or(|at| cx.now - at > RECOVERY)
     }
 
-    /// How many receivers have had a chunk on its way for longer than `time`.
+    /// How many receivers have had a chunk on its way for longer than `time`. One that was so late already when another
+    /// chunk got through promptly has itself to blame.
     fn kept_waiting(&self, cx: &Context, time: Duration, evidence: fn(&Flight) -> bool) -> usize {
         let is_late = |peer, flight: &Flight| {
             let waited = cx.since(flight.sent);
-            evidence(flight) && waited > time && waited > time + cx.inbound_head_of_line(peer)
+            let is_overtaken = self.prompt_at - flight.sent > time;
+            evidence(flight) && !is_overtaken && waited > time && waited > time + cx.inbound_head_of_line(peer)
         };
         self.flights.iter().filter(|(peer, flights)| is_late(**peer, &flights.list[0])).count()
     }
