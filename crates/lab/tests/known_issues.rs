@@ -323,7 +323,6 @@ fn a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a
 
 /// The four would need 20 s for a state each.
 #[test]
-#[should_panic(expected = "known issue LATE 113")]
 fn peers_fetch_one_state_in_place_of_larger_updates_from_before_a_change_of_codec() {
     let run = "target_samples = 300, padding_mb = 4.2, checkpoint_every = 100, codec = 'f32'";
     let classes = [
@@ -336,7 +335,7 @@ fn peers_fetch_one_state_in_place_of_larger_updates_from_before_a_change_of_code
     for played in plays_of(3, run, &classes.map(String::from), "{ at_s = 95, do = 'join', count = 4 }", 260, options) {
         let catch_up_s = &played.report.catch_up_s;
         assert_eq!(catch_up_s.count, 4, "{}", played.report);
-        assert!(catch_up_s.max < 45.0, "known issue LATE 113: it took {:.0} s", catch_up_s.max);
+        assert!(catch_up_s.max < 45.0, "it took {:.0} s", catch_up_s.max);
     }
 }
 

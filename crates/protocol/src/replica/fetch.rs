@@ -68,10 +68,11 @@ impl Replica {
         let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
         let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
         if self.carry.is_none() {
-            let as_large_as_the_state = (state_bytes / update_bytes.max(1)) as usize;
+            let missed_bytes = self.mean_missed_bytes(cx).unwrap_or(update_bytes).max(1);
+            let as_large_as_the_state = (state_bytes / missed_bytes) as usize;
             let at_least = if self.has_announced() { ALWAYS_REPLAYED } else { 1 };
             let from_memory = (kept_updates + 1).min(as_large_as_the_state.max(at_least));
-            self.choose_target(cx, exchange, from_memory.max(reach(cx) as usize));
+            self.choose_target(cx, exchange, from_memory.max(as_large_as_the_state.min(reach(cx) as usize)));
         }
 
         // One epoch behind, the update is still looked for beside the state: either will do.
@@ -133,6 +134,13 @@ impl Replica {
         }
         self.abandon(cx);
         true
+    }
+
+    /// The mean size of the updates since its state, each by the codec of its own epoch.
+    fn mean_missed_bytes(&self, cx: &Context) -> Option<u64> {
+        let missed = self.chain.after(self.held.as_ref()?.seal.hash())?.iter().filter(|seal| seal.update.is_some());
+        let bytes: u64 = missed.clone().map(|seal| seal.charter(&cx.charter).bytes(Stage::Update)).sum();
+        bytes.checked_div(missed.count() as u64)
     }
 
     /// Replays if no more than `replayable` updates are missing and they are still to be had. Otherwise downloads.
