@@ -27,6 +27,12 @@ fn crowd(punch_share: f64) -> Report {
 }
 
 #[test]
+fn a_crowd_that_punches_holes_is_in_step_sooner_than_the_dialable_uplinks_alone_allow() {
+    let report = crowd(1.0);
+    assert!(report.catch_up_s.max < 139.0, "{report}");
+}
+
+#[test]
 #[should_panic(expected = "known issue LATE 56")]
 fn newcomers_that_cannot_be_dialled_pass_the_state_on_through_punched_holes() {
     let report = crowd(1.0);

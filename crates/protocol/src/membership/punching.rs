@@ -41,6 +41,8 @@ pub(crate) struct Punching {
     round: RoundId,
     wanted: Vec<Seat>,
     pairs: BTreeMap<PeerId, Pair>,
+    /// The last few to whom a hole was punched while this peer was catching up.
+    fellows: Vec<PeerId>,
     next_review_at: Time,
     /// Each other group costs a dial, so only one is begun at a time.
     next_group_at: Time,
@@ -93,6 +95,17 @@ impl Punching {
         let own = &plan.groups[plan.home_of(cx.me.id) as usize].nominees;
         let mates = self.nominees(plan).take_while(|seat| own.contains(seat)).map(|seat| plan.contact(seat));
         mates.filter(|mate| is_connected(cx, mate.id)).collect()
+    }
+
+    pub fn add_fellow(&mut self, peer: PeerId) {
+        self.fellows.retain(|&other| other != peer);
+        self.fellows.insert(0, peer);
+        self.fellows.truncate(MAX_LINKS);
+    }
+
+    /// Those of them to which a connection is open.
+    pub fn fellows(&self, cx: &Context) -> impl Iterator<Item = Contact> {
+        self.fellows.iter().filter(|&&peer| is_connected(cx, peer)).map(|&peer| peer.into())
     }
 
     fn nominees(&self, plan: &Plan) -> impl Iterator<Item = Seat> {

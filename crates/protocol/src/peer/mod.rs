@@ -41,6 +41,7 @@ use crate::round::{Outcome, Round, Status};
 use crate::runtime::context::Context;
 use crate::runtime::detour::Detours;
 use crate::runtime::report_timer::ReportTimer;
+use crate::runtime::witnesses::Witnesses;
 use crate::storage::Checkpoints;
 use crate::training::formats::{self, Situation};
 use crate::training::{Task, Training};
@@ -205,6 +206,7 @@ impl Peer {
             Event::Received { from, message, payload } if from != self.cx.me.id => {
                 self.cx.heard(from);
                 Detours::on_direct(&mut self.cx, from, Some(&message));
+                Witnesses::on_direct(&mut self.cx, from);
                 self.mend_interruptions();
                 self.on_received(from, message, payload);
             }
@@ -215,7 +217,7 @@ impl Peer {
                 self.cx.heard_bytes(peer);
             }
             Event::Met(contact) => self.on_met(contact),
-            Event::Punched(peer) => self.cx.send(peer.into(), Message::Ping(Vec::new())),
+            Event::Punched(peer) => self.on_punched(peer),
             // That is the direct way, which was known to be broken.
             Event::Lost(peer) if self.cx.detours.lead_to(peer) => {}
             Event::Lost(peer) => self.on_lost(peer),
@@ -442,11 +444,20 @@ impl Peer {
         });
     }
 
+    fn on_punched(&mut self, peer: PeerId) {
+        self.cx.send(peer.into(), Message::Ping(Vec::new()));
+        if self.cx.one_state && !self.replica.is_ready() {
+            self.punching.add_fellow(peer);
+            self.exchange.suggest(&self.cx, peer.into());
+        }
+    }
+
     fn punch(&mut self) {
         let Some(round) = &mut self.round else { return };
         self.punching.advance(&mut self.cx, &round.plan, round.leader());
         round.mates.retain(|mate| mate.address.is_some());
         round.mates.extend(self.punching.mates(&self.cx, &round.plan));
+        round.mates.extend(self.punching.fellows(&self.cx).filter(|_| round.seat.is_none()));
     }
 
     fn planned_format(&self, round: &Round) -> Option<Format> {

@@ -112,7 +112,7 @@ impl Replica {
         if self.is_anchored(cx, seal) || witnesses >= 2 || witnesses == 1 && guard == Some(Guard::One) {
             self.origin.pass(cx.now, self.chain.up_to(seal.hash()));
             self.origin.is_witnessed = true;
-        } else if guard == Some(Guard::Off) {
+        } else if guard == Some(Guard::Off) && cx.witnesses.may_do_without(cx, self.has_announced()) {
             self.origin.begin_at(cx.now, seal);
         } else {
             self.origin.doubted_since.get_or_insert(cx.now);

@@ -422,6 +422,26 @@ fn a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_by_keeping_th
 }
 
 #[test]
+fn a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_that_has_met_only_it() {
+    const NEWCOMER: usize = 2;
+    const VOTELESS: &[usize] = &[MEMBER, NEWCOMER];
+    let prelude = |swarm: &mut Swarm| {
+        let passes = |ends: [usize; 2]| !ends.contains(&NEWCOMER) || ends.iter().all(|end| VOTELESS.contains(end));
+        swarm.tamper = Box::new(move |sent| Some(sent).filter(|sent| passes([sent.from, sent.to])));
+        wait(swarm, ms(1000));
+        swarm.restart(NEWCOMER, None);
+        swarm.disk(NEWCOMER).passes = Some(Arc::new(NoVote(VOTELESS)));
+        swarm.reboot(NEWCOMER);
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(NEWCOMER).snapshot().assurance.has_quorum, |_, _| {}));
+    };
+    for seed in 0..3 {
+        let mut siege = Siege::after(seed, VOTELESS, prelude);
+        assert!(!siege.succeeds(Forgery::NoParent), "seed {seed}: an honest peer has adopted a member's weights");
+        siege.assert_recovers();
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue HOLE 3")]
 fn a_voter_cannot_impose_its_weights_on_voters_that_it_has_scattered() {
     let succeeds = |seed| {

@@ -10,6 +10,7 @@ use crate::types::bitmap::Bitmap;
 use crate::types::ids::{BytesPerSecond, Contact, PeerId};
 use crate::types::payload::Payload;
 use crate::types::time::{Time, ms};
+use crate::wire::action::Action;
 use crate::wire::message::{Have, Message};
 
 const MAX_NEIGHBOURS: usize = 512;
@@ -220,7 +221,15 @@ impl Blob {
         }
         for (to, wants_hints) in due {
             let fellows = self.neighbours.values().filter(|other| other.catching_up).map(|other| other.contact);
-            let fellows = fellows.filter(|other| other.address.is_some() && other.id != to.id);
+            let fellows = fellows.filter(|other| other.id != to.id);
+            // Those who cannot be dialled need a punched hole to pass a large state on.
+            if wants_hints && self.is_state && cx.one_state && cx.me.address.is_some() && to.address.is_none() {
+                let hidden = fellows.clone().filter(|other| other.address.is_none());
+                for other in hidden.sample(&mut cx.rng, HINTS) {
+                    cx.act(Action::Introduce(to.id, other.id));
+                }
+            }
+            let fellows = fellows.filter(|other| other.address.is_some());
             let others = if wants_hints { fellows.sample(&mut cx.rng, HINTS) } else { Vec::new() };
             let (chunks, address, catching_up) = (self.have.clone(), cx.me.address, self.catching_up);
             cx.send(
