@@ -394,8 +394,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | fixed |
 | [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **open** |
 | [LATE 55](late-55-second-confirmation-waits.md) | without a quorum, the first answer after a skip came three seconds late | fixed |
-| [LATE 56](late-56-a-crowd-is-late.md) | a crowd of newcomers takes longer than a minute | **open** |
-| [LATE 57](late-57-frozen-receivers.md) | frozen receivers make a sound uplink seem choked | **open** |
+| [LATE 56](late-56-a-crowd-is-late.md) | a crowd of newcomers takes longer than a minute | **narrowed** |
+| [LATE 57](late-57-frozen-receivers.md) | frozen receivers make a sound uplink seem choked | fixed |
 | [LATE 100](late-100-rows-miss-their-pass.md) | rows that were drawn or undone never come back in their pass | fixed |
 | [LATE 101](late-101-averaged-weights-drop-batches.md) | a swap of weights that is undone exactly drops sound batches | fixed |
 | [LATE 102](late-102-first-epochs-over-the-target.md) | the first epochs can be half over the target | fixed |
@@ -409,7 +409,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 110](late-110-router-not-asked-again.md) | a router or a forward that is back goes unnoticed for minutes | fixed |
 | [LATE 111](late-111-pcp-nonce-is-lost.md) | one missed PCP renewal loses the mapping | fixed |
 | [LATE 112](late-112-restart-costs-a-download.md) | with AdamW, a short restart can cost a download | fixed |
-| [LATE 113](late-113-old-updates-priced-by-the-new-codec.md) | after the codec is amended, a peer fetches large updates in place of one state | **open** |
+| [LATE 113](late-113-old-updates-priced-by-the-new-codec.md) | after the codec is amended, a peer fetches large updates in place of one state | fixed |
 | [LATE 221](late-221-second-sigterm-kills-the-peer.md) | a forwarded SIGTERM killed the peer as it left | fixed |
 | [LATE 304](late-304-abort-drops-work-ahead.md) | beside a large state, an aborted round drops the gradients for the next epoch | fixed |
 | [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | fixed |

@@ -26,4 +26,4 @@ None.
 
 ## What is left
 
-A hostile host can lead a peer into a round of its own, and seal there. See HOLE 3.
+A hostile host can lead a peer into a round of its own, and seal there. [Stepping only to a seal that a quorum has](hole-03-one-member-replaces-the-weights.md#stepping-only-to-a-seal-that-a-quorum-has) was tried, and does not stop that.

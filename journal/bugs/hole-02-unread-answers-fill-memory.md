@@ -63,4 +63,5 @@ just then, the news found no room and closed the link, and that address was neve
 
 Until a round ends, an owner keeps its chunks of up to 6 contributions and 32 group sums from each seated machine. A hundred honest machines of one invitation need that room too, so it has no limit for the
 invitation. It is no more than the member uploads, and beside a large state most of it goes to the disk. The member must be in the roster, where the organiser can see it and revoke it.
+A limit for the invitation was weighed, and not built. An owner cannot tell a false sum from a true one until the receipt comes, and a sender takes an acknowledged part for delivered. So to drop any would stall the rounds of a volunteer with many honest machines.
 The expected failure is `an_owner_keeps_no_more_false_sums_for_three_machines_of_one_invitation_than_for_two`.

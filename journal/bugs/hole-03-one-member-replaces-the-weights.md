@@ -28,6 +28,9 @@ Seals are followed as before. What is guarded is the three ways in which a peer 
   [history.md](../../docs/history.md#whose-state) says how many are enough.
 - **A copy of a checkpoint** is stored only if it is anchored, or the peer's own state descends from it by hash.
 
+A peer with no vote does without witnesses only once a voter has spoken to it directly. Until then the voters' silence may be the member's doing.
+While there is a quorum of four voters or more, `export --newest` takes only the anchored head, or a state that two voters say they hold.
+
 A voter prevotes only a head that its state descends from by hash. It is a witness only to a state that it has stepped to from one that had witnesses.
 
 *Why that holds.* Take the first honest voter to hold some state. It had no two witnesses and no anchor for it, so it stepped there. By induction every state that an
@@ -40,12 +43,14 @@ an anchor from states that pass. Meanwhile they stay away from branches that do 
 
 `crates/protocol/tests/hostile/sieges.rs`: the first two ways on ten seeds, and eight sieges of a minute on three seeds each, after which the swarm must save again. All ten fail
 with the guard off and the check of the update taken out. Three more tests there guard against hangs. Large states, which are stepped in place, were not attacked.
+`a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_that_has_met_only_it` and the two tests in `crates/protocol/src/client/tests/witnesses.rs` failed before their rules.
 
 ## Cost
 
 One new message (wire 17). A download of the newest state waits for the next anchor, about a second. With no fresh anchor, six voters are asked each second, and it waits up to 2 s for their answers.
 Once an anchor is 12 s old, the voters all ask each other every second, until there is another or they have been out of touch for 10 s.
 After a cut of under 24 s, a branch that no voter was on loses to the voters', however long it is. On the smaller side of a cut, a download may wait until the anchor is stale.
+A peer that has never met a voter downloads only anchored states. With one voter in reach, `export --newest` waits for the newest state's anchor.
 
 Simulated epochs an hour, one run each, at cc74701 and with the first draft of the rule: partition-heal 163.8 and 163.8, death-mid-round 262.0 and 261.8, village 182.9 and 182.6, five-donors 230.9 and 231.1.
 Of 200 storms with every added fault the same two failed before and after, and of 200 with wrong steps none.
@@ -72,14 +77,13 @@ The same holds for the address in a hail, so no member can forge or replay one f
 
 - **A voter can scatter the others.** It gives each a sound step on a branch of its own, and stops the anchors. After 24 s one witness is enough, and it is one.
   The expected failure is `a_voter_cannot_impose_its_weights_on_voters_that_it_has_scattered`. Sending the voters back to the anchored head does not cure that: a leader
-  can anchor a head that they have all left, and then nobody has its state. What might: a voter steps to a seal only once a quorum has said that it has that seal. Then three fifths always stay on one state,
-  and two witnesses can always be demanded. It would cost a round of messages among the voters in each epoch, and was not tried.
+  can anchor a head that they have all left, and then nobody has its state. Two other fixes were tried, and are told of below.
 - **Any member can still lead peers into a round of its own**, stall the run, and seal updates within the limit there, which they apply ([HOLE 11](hole-11-lies-within-the-limits.md)). The expected failures are
   `a_visitor_that_is_first_with_a_true_seal_cannot_make_a_peer_follow_its_own` and `a_peers_host_cannot_lure_it_into_a_round_of_its_own_and_seal_there`.
-- Read from the code, and not tried: nothing is guarded with fewer than four voters, or once the anchor is stale if fewer than two honest voters can be dialled, or for a newcomer that has met only the member,
-  or whose patrol has yet to greet two voters, or whose link the member keeps so full that their answers take over 2 s. A false seal uses up a state that is stepped in place. A voter that then goes back
+- Read from the code, and not tried: nothing is guarded with fewer than four voters, or once the anchor is stale if fewer than two honest voters can be dialled, or for a newcomer that has met one voter
+  and no second, or whose link the member keeps so full that their answers take over 2 s. A false seal uses up a state that is stepped in place. A voter that then goes back
   to an old state on its disk is no witness until the next anchor, and if two fifths do so the guard falls.
-  Two hostile voters are witnesses to anything. `export --newest` asks for no witnesses.
+  Two hostile voters are witnesses to anything. `recover` asks for no witnesses, and nor does `export --newest` if no peer in reach says that there is a quorum.
 
 Invite strangers with `--no-vote`, watch the loss, and export checkpoints. Afterwards, revoke the member and use `swarmstep rollback`.
 
@@ -95,4 +99,15 @@ and lets a hostile leader stop the anchors for good, by having a head anchored t
 
 That trial also showed an older hang, [HANG 33](hang-33-voters-drawn-to-a-branch-without-witnesses.md).
 
-There has been no time to try the other fix, by which a voter steps only to a seal that a quorum has.
+## Stepping only to a seal that a quorum has
+
+This was tried at aca1f257, and is not in the tree either. Each voter told the dialable voters of every new tip. While its guard was two, it stepped only to a seal that was anchored, that two witnesses held, or that a quorum had.
+
+It stopped the attack of the expected failure on all three seeds, and the other sieges that were run still held. It was left out for these reasons.
+
+- Six tests in `left_branches.rs`, which guard against lost epochs, could no longer set up their case: epochs that are backed while a holder is cut off.
+- By reading, voters on the smaller side of a cut take no step until their guard falls, which takes half a minute. One that cannot be dialled never hears a quorum, so in every epoch it steps only after two dialable ones have.
+- By reading, to have a seal binds nobody. The voter can show a seal to a quorum, give its update to one of them, draw the rest to a longer branch, and so scatter them one by one. Only a lock would end that, which means an anchor before every step.
+- It needs a new field on the wire. Both attacks that lure a peer into a round still worked, since it guards states and not tips.
+
+Demanding a witness from every peer without a vote, whatever its guard, was tried too. It failed `the_only_holder_of_the_head_has_its_minute_though_a_long_rounds_roster_lists_it_while_it_is_away`.

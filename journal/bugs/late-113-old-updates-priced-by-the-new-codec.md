@@ -1,6 +1,6 @@
 # LATE 113: after the codec is amended, a peer fetches large updates in place of one state
 
-**Open.** No fix has been tried.
+**Fixed.** Each missed update is priced by the codec of its own epoch.
 
 ## How it showed
 
@@ -9,12 +9,16 @@ The codec was amended from `f32` to one bit. Four emptied peers each fetched fou
 
 ## Cause
 
-`Replica::fetch` prices past updates by the present codec.
+`Replica::fetch` priced past updates by the present codec.
+
+## Fix
+
+It takes the sizes from the missed seals' own settings, and replays no more from journals either than a state is worth.
 
 ## Tests
 
-One test is expected to fail: `peers_fetch_one_state_in_place_of_larger_updates_from_before_a_change_of_codec`.
+`peers_fetch_one_state_in_place_of_larger_updates_from_before_a_change_of_codec` was the expected failure.
 
-## What is left
+## Cost
 
-Add up the missing updates' own sizes.
+None.

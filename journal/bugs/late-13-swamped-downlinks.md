@@ -96,6 +96,9 @@ Up to 9 s of silence were allowed on connections with a long hold-up. Peers on l
 The anchor of a checkpoint can reach a peer seconds before the seal that it names, since the two come over different connections. That peer leaves its round. It then says that it waits for a quorum, and does not train,
 until it has the update: 28 s in the play that was traced. It goes on by itself. Five plays of 28 with eight peers on 4 Mbit/s had one. The expected failure is `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there`.
 
+Staying in the round whose seal the anchor names was tried, and left out: seeds 32, 33, 43 and 56 of that test fail with it as without. They fail before any checkpoint, for another cause.
+In seed 32 the peer got no anchor for 25 s while the first update was spread, and an anchor is fresh for 24 s.
+
 When a group's host dies and the round is begun again, the news can reach a member half a minute late. Its held-up hails can draw another back into the old round meanwhile. Both are then found gone, and their chunks are sent again.
 That was in 2 of 10 seeds with six peers on 2 Mbit/s, of which one was traced, and never when another owner died. No fix was tried. The expected failure is `no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks`.
 
