@@ -16,7 +16,7 @@ A chunk that was late already when another got through promptly is no longer cou
 
 ## Tests
 
-`frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_through` was the expected failure.
+`frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_through` was the expected failure. It also never ticked, so that its process seemed to stutter. It now does.
 
 ## Cost
 

@@ -132,6 +132,8 @@ fn frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_th
     cx.set_time(cx.now + ms(10));
     assert!(uplink.acknowledged(&mut cx, peer(5), Ticket(6)).is_some());
     for _ in 0..20 {
+        // A process that never ticks stutters, and promises less for that.
+        cx.begin_tick();
         cx.set_time(cx.now + ms(250));
     }
     assert!(uplink.is_sound(&cx) && uplink.promised(&cx) == uplink.advertised());
