@@ -5,7 +5,7 @@
 
 use std::io;
 use std::net::UdpSocket;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Instant;
@@ -38,7 +38,8 @@ impl Breaker {
 }
 
 impl Runtime for Breaker {
-    fn spawn(&self, task: BoxFuture<'static, ()>) {
+    fn spawn(&self, mut task: BoxFuture<'static, ()>) {
+        let task = poll_fn(move |cx| without_poisoning(|| task.poll_unpin(cx)));
         tokio::spawn(self.guard(task).finish());
     }
 
@@ -53,6 +54,27 @@ impl Runtime for Breaker {
     fn now(&self) -> Instant {
         TokioRuntime.now()
     }
+}
+
+/// Makes a call whose panic poisons no lock. A task that panics drops its own handle before anybody can catch that.
+///
+/// A lock is not poisoned by a thread that was unwinding already when it took it. So the call is made from a destructor,
+/// during an unwinding that is begun for the purpose and runs no panic hook.
+fn without_poisoning<R>(mut call: impl FnMut() -> R) -> R {
+    struct OnDrop<F: FnMut()>(F);
+
+    impl<F: FnMut()> Drop for OnDrop<F> {
+        fn drop(&mut self) {
+            (self.0)();
+        }
+    }
+
+    let mut outcome = None;
+    let _ = catch_unwind(AssertUnwindSafe(|| {
+        let _caller = OnDrop(|| outcome = Some(catch_unwind(AssertUnwindSafe(&mut call))));
+        resume_unwind(Box::new(()))
+    }));
+    outcome.expect("the destructor has run").unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 /// Something of the library's. Once the breaker has tripped every use of it fails, and it is leaked.
