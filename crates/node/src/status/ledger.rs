@@ -193,7 +193,7 @@ impl Ledger {
         if self.newest.1.includes(self.newest.0, rank) {
             return false;
         }
-        self.take_back(rank, lineage);
+        self.take_back(rank, lineage, u64::MAX);
         self.newest = (rank, lineage.clone());
         let Some((record, shares)) = update else { return true };
         for (&key, &samples) in &shares {
@@ -212,13 +212,22 @@ impl Ledger {
         true
     }
 
-    /// Takes out the epochs that are not in the history of `tip`. If it no longer knows who gave what to one of them, it
-    /// counts from now on, as a newcomer does.
-    fn take_back(&mut self, tip: Rank, lineage: &Lineage) {
+    /// Takes out the epochs that `seal` lacks, if the two histories parted so long ago that only the anchor remembers it.
+    pub(super) fn take_back_long_lost(&mut self, anchor: &AnchorBody, seal: &Seal) {
+        if let Some(kept) = anchor.kept_after_long_parting(self.newest.0, &self.newest.1, seal) {
+            self.take_back(seal.rank(), &seal.lineage, kept);
+        }
+    }
+
+    /// Takes out the epochs that are not in the history of `tip`, which has `kept` so many updates at most. If it no longer
+    /// knows who gave what to one of them, it counts from now on, as a newcomer does.
+    fn take_back(&mut self, tip: Rank, lineage: &Lineage, kept: u64) {
         let (old_tip, old_lineage) = &self.newest;
         // After a rollback only that stays which is known to.
         let is_rollback = tip.rollback != old_tip.rollback;
-        let is_gone = |old| is_discarded(old, tip, lineage) || is_rollback && !lineage.includes(tip, old);
+        let is_gone = |old: Rank| {
+            old.closed > kept || is_discarded(old, tip, lineage) || is_rollback && !lineage.includes(tip, old)
+        };
         let (mut has_discarded, mut is_exact) = (is_rollback, true);
         while let Some(discarded) = self.recent.pop_back_if(|entry| is_gone(entry.rank)) {
             has_discarded = true;

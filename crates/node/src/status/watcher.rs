@@ -195,6 +195,7 @@ impl Watcher {
                 time: self.rhythm.time_of(seal.hash()),
             };
             let ledger = Arc::make_mut(&mut self.ledger);
+            ledger.take_back_long_lost(peer.anchors().newest(), seal);
             ledger.enter(seal, self.rhythm.duration_of(seal.hash()), measures);
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
             // This asks around for those who only help, so that they count as seen.

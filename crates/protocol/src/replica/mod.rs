@@ -252,7 +252,12 @@ impl Replica {
     fn hold(&mut self, cx: &mut Context, held: Held) {
         let spent = self.spent.take();
         let (seal, before) = (&held.seal, self.held.as_ref().map(|before| &before.seal).or(spent.as_ref()));
-        let epochs = before.map_or(0, |before| before.lineage.discarded_for(before.rank(), seal.rank(), &seal.lineage));
+        let epochs = before.map_or(0, |before| {
+            match cx.anchors.newest().kept_after_long_parting(before.rank(), &before.lineage, seal) {
+                Some(kept) => before.closed.saturating_sub(kept),
+                None => before.lineage.discarded_for(before.rank(), seal.rank(), &seal.lineage),
+            }
+        });
         if epochs > 0 {
             cx.note(Note::Discarded { epochs });
         }

@@ -51,6 +51,37 @@ fn a_parting_that_has_been_forgotten_is_never_overcounted() {
     assert!((1..=20).contains(&discarded(&theirs, &grow(&trunk(), 0, 30))));
 }
 
+/// How many updates of `ours` are known to be kept, once the winner has had these floors and then changed view often.
+fn kept_after(floors: &[&Seal], ours: &Seal) -> Option<u64> {
+    let (winner, genesis) = (change_view_often(floors[floors.len() - 1]), AnchorBody::genesis(&CHARTER));
+    let trail = floors.iter().fold(genesis.trail.clone(), |trail, floor| trail.and(floor.rank()));
+    let anchor = AnchorBody { floor: winner.checkpoint(), head: winner.rank(), trail, ..genesis };
+    anchor.kept_after_long_parting(ours.rank(), &ours.lineage, &winner)
+}
+
+#[test]
+fn the_floors_show_a_parting_that_the_lineage_has_forgotten() {
+    let alone = grow(&trunk(), 1, 4);
+    assert_eq!(kept_after(&[&grow(&trunk(), 0, 30)], &alone), Some(5));
+    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 3)], &alone), Some(5));
+    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 1)], &grow(&trunk(), 0, 4)), Some(5));
+}
+
+#[test]
+fn a_peer_that_was_only_away_loses_nothing_though_no_floor_was_on_its_branch() {
+    let away = grow(&trunk(), 1, 4);
+    assert_eq!(kept_after(&[&trunk(), &grow(&away, 0, 3)], &away), None);
+    assert_eq!(kept_after(&[&trunk(), &grow(&away, 2, 1)], &away), None);
+}
+
+/// The anchor's trail is the same as for a peer that was only away.
+#[test]
+#[should_panic(expected = "known issue WRONG 591")]
+fn a_parting_shows_though_the_winners_next_branch_outlasted_the_lost_one() {
+    let kept = kept_after(&[&trunk(), &grow(&trunk(), 2, 5)], &grow(&trunk(), 1, 4));
+    assert!(kept == Some(5), "known issue WRONG 591: {kept:?}");
+}
+
 #[test]
 fn a_full_lineage_says_that_it_has_forgotten_its_middle() {
     let seals = Vec::from_iter(std::iter::successors(Some(trunk()), |tip| Some(grow(tip, 9, 1))).take(300));

@@ -4,7 +4,8 @@ use std::ops::{Add, Index};
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::branch::Rank;
+use crate::types::anchor::AnchorBody;
+use crate::types::branch::{Lineage, Rank};
 use crate::types::chain::Chain;
 use crate::types::contribution::{Contribution, Unsound};
 use crate::types::ids::{Epoch, PeerKey};
@@ -106,6 +107,8 @@ pub(crate) struct Unsealed {
     closing: Epoch,
     /// The seals that are not yet final, with how many of its batches each has.
     sealed: Vec<(Rank, usize)>,
+    /// The tip on whose history those are.
+    sealed_on: Option<(Rank, Lineage)>,
 }
 
 struct Waiting {
@@ -178,6 +181,17 @@ impl Unsealed {
             self.sealed.extend(seal.filter(|_| counted > 0).map(|seal| (seal.rank(), counted)));
         }
         self.count_abandoned(chain.tip(), drops);
+    }
+
+    /// As [`count_abandoned`](Self::count_abandoned), for a parting so long ago that only the anchor remembers it.
+    pub fn count_long_abandoned(&mut self, anchor: &AnchorBody, tip: &Seal, drops: &mut Drops) {
+        if let Some((old, lineage)) = self.sealed_on.replace((tip.rank(), tip.lineage.clone()))
+            && old.rollback == tip.rank().rollback
+            && let Some(kept) = anchor.kept_after_long_parting(old, &lineage, tip)
+        {
+            let left = self.sealed.extract_if(.., |(seal, _)| seal.closed > kept);
+            left.flat_map(|(_, batches)| 0..batches).for_each(|_| drops.count(DropReason::MissedEpoch));
+        }
     }
 
     /// Counts the batches that were sealed on a branch which it has left, unless the organiser has undone that.

@@ -254,6 +254,7 @@ impl Training {
     /// Counts the batches that the chain shows to be in no epoch.
     pub fn settle(&mut self, cx: &Context, chain: &Chain) {
         let aside = self.aside.as_ref().map(|(_, sum)| sum);
+        self.unsealed.count_long_abandoned(cx.anchors.newest(), chain.tip(), &mut self.batches_dropped);
         self.unsealed.settle(chain, cx.me.id.key, aside, &mut self.batches_dropped);
     }
 

@@ -40,12 +40,12 @@ pub struct Checkpoint {
 
 /// A stretch of history that began with a view change's round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Branch {
+pub(crate) struct Branch {
     /// `None` for several branches that have been forgotten.
-    round: Option<RoundId>,
+    pub round: Option<RoundId>,
     /// The seal that the round went on from.
-    from_closed: u64,
-    from_epoch: Epoch,
+    pub from_closed: u64,
+    pub from_epoch: Epoch,
 }
 
 /// Rounds from view changes in a seal's history, oldest first.
@@ -75,6 +75,10 @@ impl Lineage {
     /// Whether it is `whole`, trimmed to some head.
     pub(crate) fn is_trimmed_from(&self, whole: &Self) -> bool {
         whole.0.ends_with(&self.0) && self.0.len() >= whole.0.len().min(UP_TO_HEAD)
+    }
+
+    pub(crate) fn branches(&self) -> &[Branch] {
+        &self.0
     }
 
     /// The newest branch.

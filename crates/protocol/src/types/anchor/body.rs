@@ -12,7 +12,7 @@ use super::trail::Trail;
 use super::voters::{HOLDERS, Voter, Voters};
 use super::votes::Certificate;
 use crate::types::bounded;
-use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
+use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 use crate::types::charter::{Amendments, Charter};
 use crate::types::ids::{Epoch, FileId, InvitationId, PeerKey, RoundId};
 use crate::types::keys::Signature;
@@ -256,6 +256,14 @@ impl AnchorBody {
             Some((_, hash)) => Some(hash == seal.seal),
             None => self.trail.passes(self.floor.rank, seal),
         }
+    }
+
+    /// How many of the updates of `tip`, which has this `lineage`, the `winner` keeps. `None` unless it has lost some and
+    /// only the floors can tell, since the two lineages no longer have a branch in common.
+    pub fn kept_after_long_parting(&self, tip: Rank, lineage: &Lineage, winner: &Seal) -> Option<u64> {
+        let is_forgotten = lineage.last_shared(tip, winner.rank(), &winner.lineage).is_none();
+        (is_forgotten && self.tier(winner) > Tier::BelowFloor)
+            .then(|| self.trail.kept_of(self.floor.rank, tip, lineage))?
     }
 
     /// Whether a checkpoint is its floor, or is known to lead to that. If so, an order has not given it up.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::types::bounded;
-use crate::types::branch::Rank;
+use crate::types::branch::{Branch, Lineage, Rank};
 use crate::types::ids::Epoch;
 
 /// How many branches an anchor remembers. Only those count on which a checkpoint became the floor.
@@ -20,6 +20,10 @@ struct Stretch {
 impl Stretch {
     fn up_to(floor: Rank) -> Self {
         Self { branch: *floor.branch.0.0.first_chunk().expect("a hash is longer"), last: floor.epoch }
+    }
+
+    fn is_on(&self, branch: &Branch) -> bool {
+        branch.round.is_some_and(|round| round.0.0.starts_with(&self.branch))
     }
 
     fn covers(&self, seal: Rank) -> bool {
@@ -51,6 +55,22 @@ impl Trail {
         let at = self.0.iter().position(|it| it.branch == end.branch)?;
         let last = self.0[at].last.min(end.last);
         Some((Self([&self.0[..at], &[Stretch { last, ..end }]].concat()), last))
+    }
+
+    /// If the floors up to `floor`, whose trail this is, show that `tip` has left them: how many of its updates are kept.
+    /// The branch on which it missed a floor is taken to be lost as a whole, unless that had a floor too.
+    pub(crate) fn kept_of(&self, floor: Rank, tip: Rank, lineage: &Lineage) -> Option<u64> {
+        let (branches, stretches) = (lineage.branches(), self.0.iter().copied().chain([Stretch::up_to(floor)]));
+        let kept = |stretch: Stretch| {
+            if let Some(at) = branches.iter().position(|branch| stretch.is_on(branch)) {
+                return branches.get(at + 1).filter(|next| next.from_epoch < stretch.last).map(|next| next.from_closed);
+            }
+            let then = branches.iter().rfind(|branch| branch.from_epoch < stretch.last)?;
+            let had_floor = stretches.clone().any(|other| other.is_on(then));
+            let since = if had_floor { stretch.last.0 - then.from_epoch.0 - 1 } else { 0 };
+            (then.round.is_some() && stretch.last <= tip.epoch).then(|| then.from_closed.saturating_add(since))
+        };
+        stretches.clone().filter_map(kept).min()
     }
 
     /// True if `floor`, whose trail this is, descends from `seal`. False if that was never a floor before it. `None` if
