@@ -13,8 +13,11 @@ The library panics while it holds a lock, which poisons that. Its destructors ta
 
 ## Fix
 
-`crates/node/src/quic/breaker.rs` runs the library's tasks, and holds its endpoint, handshakes, connections and streams. It catches the first panic before any of them is dropped.
+`crates/node/src/quic/breaker.rs` runs the library's tasks, and holds its endpoint, handshakes, connections and streams. It catches the first panic.
 From then on each of them fails without calling the library, and is leaked. The peer warns, loses its QUIC connections, and makes new ones by TCP.
+
+That alone still aborted, since a task drops its own handle as it unwinds. So the tasks are polled from within an unwinding of our own, where the standard library poisons no lock.
+That rests on how poisoning is implemented, and the tests would show a change. It can go once noq's destructors bear a poisoned lock.
 
 ## Tests
 
@@ -23,5 +26,6 @@ In `crates/node/src/net/tests/quic_panics.rs`, a socket panics under each of the
 
 ## Cost
 
+Each poll of a task takes about 5 µs more, as measured by itself on a loaded Linux machine. The effect on throughput was not measured.
 After a panic the peer has no QUIC and punches no holes until its process is restarted, and keeps the UDP port and those connections' buffers. So the two settings stay.
 A second panic within the very call that has panicked would still abort. A peer of `lab run` still exits on any panic, so that the lab finds them.
