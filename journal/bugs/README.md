@@ -217,6 +217,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 644](wrong-644-equal-counts-taken-for-a-total.md) | counts that were equal by chance were taken for their step's total | fixed |
 | [WRONG 647](wrong-647-overfit-batches-ignored.md) | Lightning's `overfit_batches` trained on all rows | fixed |
 | [WRONG 672](wrong-672-guide-rounds-an-export.md) | the guide's way of loading an export rounded the training away | fixed |
+| [WRONG 673](wrong-673-proportions-by-chance.md) | a wrongly weighed step counted if its counts had the proportions of the step before | fixed |
 
 ## Security holes
 

@@ -14,6 +14,8 @@ from .passes import Pass
 EXACT = 1e-5
 _ROUGH = 1e-2
 """A loss in bfloat16 has coefficients of eight bits."""
+_CHANCE_LOOKS = 3
+"""Small counts can have the same proportions in so many steps by chance."""
 _WATCHED_STEPS = 3
 """The first steps wait for the device anyway, so a lone term's coefficient is read in those."""
 _CHANGES_OF_COUNTS, _CHANGES_OF_WEIGHTS = 3, 5
@@ -140,6 +142,7 @@ class Weigher:
         """Whether a connector gives the loss this rank's count, where its framework would give all ranks'."""
         self._counts_by_rows: dict[tuple[int, int], set[float]] = {}
         self._proportions: dict[tuple[str, int], list[float]] = {}
+        self._looks: defaultdict[int, int] = defaultdict(int)
         self._scales: dict[object, list[float]] = {}
         self._last_scales: dict[object, list[float]] = {}
         # Whether all weights in the losses so far were normalised over their batch. Any can be so by chance.
@@ -451,7 +454,7 @@ class Weigher:
         pairs = [(_coefficient(it), count) for it, count in zip(leads, counts, strict=True)]
         if are_equal((one / count if count else math.inf for one, count in pairs if one), _precision(leads)):
             return True
-        was_seen = ("leads", len(leads)) in self._proportions
+        self._looks[len(leads)] += 1
         if self._have_changed("leads", [it / sum(counts) for it in counts]):
             if may_be_parts:
                 self.refuse(
@@ -459,7 +462,7 @@ class Weigher:
                     "share of the labels, and nothing more is needed)"
                 )
             self._tell_that_no_weight_is_exact()
-        return was_seen
+        return self._looks[len(leads)] > _CHANCE_LOOKS
 
     def _have_changed(self, name: str, proportions: list[float]) -> bool:
         before = self._proportions.setdefault((name, len(proportions)), sorted(proportions))

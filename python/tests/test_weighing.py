@@ -4,6 +4,7 @@ import pytest
 import swarmstep
 import torch
 import transformers
+from runs import wait_until
 from test_loops import net
 from test_tokens import (
     INPUTS,
@@ -141,6 +142,23 @@ def test_parts_in_one_backward_pass_are_refused_unless_each_has_its_share_of_the
             assert optimizer.epoch < 2
     train(optimizer, weighed)
     assert_matches(model, reference, optimizer)
+
+
+def test_such_parts_do_not_count_though_their_counts_keep_their_proportions_for_a_few_steps(office):
+    model, _, optimizer = begin(office, masked)
+    loader = batches(optimizer, 2)
+
+    def step(*counts):
+        inputs = INPUTS[next(loader)]
+        labels = inputs.masked_fill(torch.arange(inputs.shape[1]) >= torch.tensor(counts)[:, None], -100)
+        (sum(model(input_ids=inputs[[at]], labels=labels[[at]])[0] for at in (0, 1)) / 2).backward()
+        optimizer.step()
+
+    for counts in [(1, 2), (2, 4), (2, 1)]:
+        step(*counts)
+    wait_until(lambda: optimizer.status()["batches_dropped"] == 3)
+    with pytest.raises(swarmstep.WeightError, match="share of the labels"):
+        step(1, 3)
 
 
 class Fused(torch.autograd.Function):
