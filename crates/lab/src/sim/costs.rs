@@ -1,4 +1,8 @@
 //! How long a simulated machine's arithmetic takes.
+//!
+//! A real peer logs each job's time under `RUST_LOG=swarmstep_node=debug`. At 400M these costs lie between the median and
+//! about the 90th percentile of a hundred real peers with four cores each, since a round waits for its slower members.
+//! journal/real-400m.md has the figures.
 
 use std::time::Duration;
 
@@ -6,8 +10,11 @@ use swarmstep_node::threads_for;
 use swarmstep_protocol::{Charter, Payload};
 use swarmstep_tensor::{Bits, Format, Shard, Stage};
 
-/// Stepping, gathering and summing all end in hashing what they give, which in `f32` sets their pace.
-const HASH_BYTES_PER_S: f64 = 1e9;
+/// Making, checking and hashing what a job gives. In `f32`, and where replicas run the optimizer, that sets its pace.
+const OUTPUT_BYTES_PER_S: f64 = 1e9;
+/// One core's nanoseconds to subtract one value of the owners' step from a weight, and to hash that weight.
+const SUBTRACT_NS: f64 = 0.7;
+const HASH_NS: f64 = 0.6;
 
 /// One core's nanoseconds for one value.
 struct Rates {
@@ -56,26 +63,30 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
     shared(charter, (added as f64 * add_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
 }
 
-/// The optimizer on one shard. Four cores were measured to share a matrix 2.1 times as fast as one.
+/// The optimizer on one shard. Four cores are twice as fast as one on a lone shard. On several they are 2.6 times as fast
+/// for the median owner, and 1.7 times for the slowest tenth.
 pub fn optimize(charter: &Charter, shard: &Shard) -> Duration {
     Duration::from_nanos(shard.cost()).div_f64((threads_for(&charter.model) as f64).sqrt())
 }
 
 /// Decoding an update, and stepping.
 pub fn step(charter: &Charter) -> Duration {
+    if charter.model.steps_at_owners() {
+        return replay(charter, 1);
+    }
     let decode_s = charter.model.parameters() as f64 * Rates::of(charter.codec.format(Stage::Update)).decode_ns / 1e9;
     let state_bytes = Format::F32.bytes(charter.model.state_values() as usize);
-    shared(charter, decode_s + state_bytes as f64 / HASH_BYTES_PER_S)
+    shared(charter, decode_s + state_bytes as f64 / OUTPUT_BYTES_PER_S)
 }
 
 /// So many steps of the owners, with the state hashed only after the last.
 pub fn replay(charter: &Charter, steps: usize) -> Duration {
-    let each_ns = Rates::of(charter.codec.format(Stage::Update)).decode_ns + Rates::of(Format::F32).add_ns;
-    step(charter) + shared(charter, (steps - 1) as f64 * charter.model.parameters() as f64 * each_ns / 1e9)
+    let each_ns = Rates::of(charter.codec.format(Stage::Update)).decode_ns + SUBTRACT_NS;
+    shared(charter, charter.model.parameters() as f64 * (steps as f64 * each_ns + HASH_NS) / 1e9)
 }
 
 fn encoding_s(format: Format, values: usize) -> f64 {
-    values as f64 * Rates::of(format).encode_ns / 1e9 + format.bytes(values) as f64 / HASH_BYTES_PER_S
+    values as f64 * Rates::of(format).encode_ns / 1e9 + format.bytes(values) as f64 / OUTPUT_BYTES_PER_S
 }
 
 /// A simulated machine has all the cores that a node would use.
