@@ -82,6 +82,17 @@ Test: `after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_awa
 This is [narrowed](wrong-307-missed-forced-warrant.md) for warrants. But a forced *order* can leave out a whole quorum. If those voters come back after all, and meet nobody who took part, they have the same disks and messages as in a run with no order, where they must go on.
 So their first answer can lack what was saved meanwhile.
 
+## LIMIT 570: a peer remembers only what its disk keeps
+
+A peer must never tell a lower epoch than before, through any restart. So it may tell none that it cannot first write down, and stays behind while its disk takes no writes.
+If the disk is emptied or put back, and all who know better are away, it has the same files and messages as in a run that never got further. It must answer as it would there.
+
+The lab's excuses `cannot_mark` and `epoch_forgotten` rest on this.
+
+## LIMIT 571: the organiser orders a loss
+
+`rollback` and `recover --force` name the state to go on from. A history that obeys them cannot also descend from what was saved after that state. The lab's excuse `given_up_by_order` rests on this.
+
 ## What is left
 
 | | what happens | what the user can do |

@@ -14,6 +14,7 @@ mod tracing;
 use std::process::ExitCode;
 
 use clap::Subcommand;
+use swarmstep_lab::report::Report;
 use swarmstep_lab::sim::say;
 
 use crate::Failure;
@@ -68,6 +69,19 @@ impl Command {
                 Ok(ExitCode::SUCCESS)
             }
         }
+    }
+}
+
+/// The exit code where promises were broken, but only by open bugs.
+const FAILED_AS_EXPECTED: u8 = 3;
+
+/// By the worst of these runs.
+fn exit_code<'a>(reports: impl IntoIterator<Item = &'a Report>) -> ExitCode {
+    let failed = Vec::from_iter(reports.into_iter().filter(|report| !report.passed()));
+    match failed.iter().all(|report| report.is_as_expected()) {
+        true if failed.is_empty() => ExitCode::SUCCESS,
+        true => ExitCode::from(FAILED_AS_EXPECTED),
+        false => ExitCode::FAILURE,
     }
 }
 

@@ -78,6 +78,7 @@ impl Fuzz {
         let totals = Mutex::new((Coverage::default(), 0, Ok(())));
         // Seeds are begun in order and those under way are finished, so the first is the same for any number of jobs.
         let (first_breaking, played_count) = (AtomicU64::new(u64::MAX), AtomicU64::new(0));
+        let expected_count = AtomicU64::new(0);
         fuzz::for_each_seed(self.seeds.clone(), jobs, |seed| {
             if seed > first_breaking.load(Relaxed) {
                 return;
@@ -105,6 +106,8 @@ impl Fuzz {
                 let mut flags: String = flags.into_iter().filter_map(|(given, flag)| given.then_some(flag)).collect();
                 flags.extend(self.add.iter().map(|extra| format!(" --add {extra}")));
                 say(format_args!("    swarmstep lab fuzz --seeds {seed}{flags}"));
+            } else if played.report.known_issues().next().is_some() {
+                expected_count.fetch_add(1, Relaxed);
             }
             if let Some(out) = self.out.as_ref().filter(|_| written.is_ok() && (count == 1 || failure.is_some())) {
                 *written = write(&out.join(seed.to_string()), &case, &played);
@@ -113,11 +116,19 @@ impl Fuzz {
         let (coverage, failures, written) = totals.into_inner().expect("adding up cannot panic");
         let (count, seed) = (played_count.into_inner(), first_breaking.into_inner());
         say(format_args!("{coverage}\n{failures} of {count} seeds failed, in {:.1} s", began.elapsed().as_secs_f64()));
+        let expected = expected_count.into_inner();
+        if expected > 0 {
+            say(format_args!("{expected} more failed as expected, by the known issues above"));
+        }
         if let Some(promise) = self.until_promise.filter(|_| seed < u64::MAX) {
             say(format_args!("promise {promise} is first broken by seed {seed}"));
         }
         written?;
-        Ok(ExitCode::from(u8::from(failures > 0)))
+        Ok(ExitCode::from(if failures == 0 && expected > 0 {
+            super::FAILED_AS_EXPECTED
+        } else {
+            u8::from(failures > 0)
+        }))
     }
 }
 

@@ -31,6 +31,6 @@ impl Merge {
         let faults = self.faults.as_deref().map(hosts::read_faults).transpose()?.unwrap_or_default();
         let report = hosts::merge(&self.folders, &faults, Duration::from_secs(self.recompute_s), &self.out)?;
         say(format_args!("{report}\n\nThe report, the plots and the record are in {}", self.out.display()));
-        Ok(if report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(super::exit_code([&report]))
     }
 }

@@ -80,7 +80,7 @@ impl Run {
         let finished = launch::run(&self.source.load()?, setting)?;
         // The exit code is the run's verdict, whether or not anybody still reads the output.
         let _ = self.summarise(&finished);
-        Ok(if finished.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(super::exit_code([&finished.report]))
     }
 
     fn play_share(self, program: &Path, place: usize, start_at_s: u64) -> Result<ExitCode, Failure> {

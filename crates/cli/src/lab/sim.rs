@@ -33,7 +33,7 @@ pub struct Sim {
 impl Sim {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let report = simulate(&self.source.load()?, &self.out, self.tracing.trace())?;
-        Ok(ExitCode::from(u8::from(!report.passed())))
+        Ok(super::exit_code([&report]))
     }
 }
 

@@ -58,6 +58,6 @@ impl Sweep {
         }
         let file = self.out.join("sweep.svg");
         plot::write_sweep(&file, &runs).map_err(|error| FolderError::Unusable(file, error))?;
-        Ok(ExitCode::from(u8::from(!runs.iter().all(|(_, report)| report.passed()))))
+        Ok(super::exit_code(runs.iter().map(|(_, report)| report)))
     }
 }

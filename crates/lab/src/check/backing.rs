@@ -130,9 +130,10 @@ fn is_in_memory(lines: &[Line], until_s: f64, has_it: impl Fn(Digest) -> bool) -
     !peers.is_empty()
 }
 
-/// When the first peer started after the last time that all were stopped, unless one has had the update since.
+/// When the first peer started after the last time that all were stopped, unless one has had the update since. A sleeper
+/// that lacks the update counts as stopped.
 fn lost_at_s(lines: &[Line], history: &History, until_s: f64, has_it: impl Fn(Digest) -> bool) -> Option<f64> {
-    let (mut alive, mut lost_at_s) = (HashSet::new(), None);
+    let (mut alive, mut have_had_it, mut lost_at_s) = (HashSet::new(), HashSet::new(), None);
     for line in lines.iter().take_while(|line| line.t <= until_s) {
         let Some(peer) = &line.peer else { continue };
         match line.entry {
@@ -140,9 +141,12 @@ fn lost_at_s(lines: &[Line], history: &History, until_s: f64, has_it: impl Fn(Di
                 lost_at_s = alive.is_empty().then_some(line.t).or(lost_at_s);
                 alive.insert(peer);
             }
-            Entry::Offline { how } if how != Exit::Sleep => _ = alive.remove(peer),
-            Entry::Applied { seal, .. } | Entry::CaughtUp { seal, .. } | Entry::Journaled { seal, .. } => {
-                lost_at_s.take_if(|_| has_it(seal));
+            Entry::Offline { how } if how != Exit::Sleep || !have_had_it.contains(peer) => _ = alive.remove(peer),
+            Entry::Applied { seal, .. } | Entry::CaughtUp { seal, .. } | Entry::Journaled { seal, .. }
+                if has_it(seal) =>
+            {
+                have_had_it.insert(peer);
+                lost_at_s = None;
             }
             Entry::Stored { epoch, state } if history.checkpoint(epoch, state).is_some_and(&has_it) => lost_at_s = None,
             _ => {}

@@ -136,7 +136,7 @@ pub(super) fn check<'a>(
         } else if left + 1 < blackout.told {
             findings.let_off(Excuse::BlackoutLoss, answer, epoch, || {
                 let richer: Vec<_> = blackout.kept.iter().filter(|(_, kept)| **kept > left).collect();
-                format!("{}; more were with {richer:?}", blackout.loss(left))
+                format!("{}; as it began, more were with {richer:?}", blackout.loss(left))
             });
         }
     }

@@ -52,6 +52,8 @@ struct Peer {
     waited: Option<(Wait, f64)>,
     /// When it first said that it has caught up and waits for a seat, until its next answer.
     guest_since_s: Option<f64>,
+    /// The last anchor until which its wait had a cause.
+    had_cause_at_s: Option<f64>,
 }
 
 /// Whether every first answer waits for this, also after another wait has ended.
@@ -173,6 +175,9 @@ impl<'a> Swarm<'a> {
             (&line.entry, &line.peer)
         {
             self.note_resumption(name, line.t);
+            if matches!(line.entry, Entry::Anchored(_)) {
+                self.note_causes(name, line.t);
+            }
         }
         if let Some(name) = &line.peer
             && let Some(mut writes) = self.peers.get(name).map(|peer| peer.writes)
@@ -270,6 +275,23 @@ impl<'a> Swarm<'a> {
         let members = at_rest.map(|circle| self.members(circle)).unwrap_or_default();
         if wait != Wait::State && !members.is_empty() && self.has_cause(wait, &members, t) {
             members.iter().for_each(|name| self.peers.entry(name).or_default().resumed_at_s = Some(t));
+        }
+    }
+
+    /// An anchor may end the cause of a wait, and those who waited need a moment to hear of it.
+    fn note_causes(&mut self, leader: &'a Name, t: f64) {
+        if self.peers.values().all(|peer| peer.wait.is_none()) {
+            return;
+        }
+        self.circles.advance_to(t);
+        let circle = self.circles.iter().find(|circle| circle.members.contains(&leader));
+        let (members, mut causes) = (circle.map(|circle| self.members(circle)).unwrap_or_default(), HashMap::new());
+        for name in &members {
+            if let Some(wait) = self.peers[name].wait
+                && *causes.entry(wait).or_insert_with(|| self.has_cause(wait, &members, t))
+            {
+                self.peers.entry(name).or_default().had_cause_at_s = Some(t);
+            }
         }
     }
 
@@ -411,6 +433,7 @@ impl<'a> Swarm<'a> {
                     findings.excuse(excuse, t, Some(name), peer.epoch(), evidence);
                     continue;
                 }
+                (Some(_), _) if peer.had_cause_at_s.is_some_and(|at_s| t - at_s <= FIRST_ANSWER_S) => continue,
                 (_, Some(((_, seal), _))) if self.awaits_boundary(peer, seal, t) => {
                     let evidence = || "has caught up, and waits for the next roster to list it".into();
                     findings.excuse(Excuse::NextEpoch, t, Some(name), peer.epoch(), evidence);
@@ -427,6 +450,7 @@ impl<'a> Swarm<'a> {
                     });
                     let fault = match peer.at {
                         None if newest > 1 => "has not caught up".into(),
+                        Some((_, seal)) if self.has_just_skipped(seal, newest_seal, t) => continue,
                         Some((epoch, _)) if newest > epoch + 1 => format!("is at epoch {epoch}"),
                         _ if parted_at_s.is_some_and(|at_s| t - at_s > CALM_S) => "is on another history".into(),
                         _ => continue,
@@ -438,6 +462,12 @@ impl<'a> Swarm<'a> {
             findings.add(CatchingUp, t, Some(name), peer.epoch(), evidence);
             self.blamed.insert(name);
         }
+    }
+
+    /// Whether `newest` is a skip from `seal` that is too recent for everybody to have taken it.
+    fn has_just_skipped(&self, seal: Digest, newest: Digest, t: f64) -> bool {
+        let child = self.history.seal(newest).filter(|known| known.sealed.parent == Some(seal));
+        child.is_some_and(|known| !known.sealed.is_step() && t - known.t <= FIRST_ANSWER_S)
     }
 
     /// Whether this is a new peer that has caught up, and the first seal that could seat it, on the branch of `newest`, is

@@ -49,22 +49,50 @@ pub enum Excuse {
     VotersRestarted,
 }
 
+/// Why an excuse is no violation. Each names its entry in journal/bugs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ground {
+    /// An open bug. A run that needs such an excuse has failed, as expected.
+    KnownIssue(&'static str),
+    /// An argument that no system could do better.
+    Proof(&'static str),
+}
+
 impl Excuse {
-    /// The open bug for which this is let pass. `None` if no system could do better, or the design orders it.
-    pub fn known_issue(self) -> Option<&'static str> {
+    /// The bug or the proof on which it rests.
+    pub fn ground(self) -> Ground {
+        use Ground::{KnownIssue, Proof};
         match self {
-            Self::NewcomerShutOut => Some("LATE 1"),
-            Self::VotersNotReplaced => Some("HANG 4"),
-            Self::BlackoutLoss | Self::CannotMark | Self::CopyJustLost => Some("CHECK 2"),
-            _ => None,
+            Self::NewcomerShutOut => KnownIssue("LATE 1"),
+            Self::NextEpoch => KnownIssue("LATE 14"),
+            Self::BlackoutsMinute => KnownIssue("LIMIT 11"),
+            Self::VotersNotReplaced => KnownIssue("HANG 4"),
+            Self::AwaitsClaim => KnownIssue("HANG 420"),
+            Self::Forked | Self::ConfirmedUnaware => KnownIssue("LOST 7"),
+            Self::BlackoutLoss | Self::VotersRestarted => KnownIssue("LOST 19"),
+            Self::CopyJustLost => KnownIssue("CHECK 2"),
+            Self::NoState | Self::NoBackedState => Proof("LIMIT 1"),
+            Self::NoQuorum | Self::VotersAway => Proof("LIMIT 3"),
+            Self::ThinLink => Proof("LIMIT 4"),
+            Self::NoAddress => Proof("LIMIT 5"),
+            Self::CannotMark | Self::EpochForgotten => Proof("LIMIT 570"),
+            Self::GivenUpByOrder => Proof("LIMIT 571"),
         }
+    }
+
+    /// The open bug that it stands for, if any.
+    pub fn known_issue(self) -> Option<&'static str> {
+        if let Ground::KnownIssue(issue) = self.ground() { Some(issue) } else { None }
     }
 }
 
 impl fmt::Display for Excuse {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(&mut *f)?;
-        self.known_issue().map_or(Ok(()), |issue| write!(f, " (known issue {issue})"))
+        match self.ground() {
+            Ground::KnownIssue(issue) => write!(f, " (known issue {issue})"),
+            Ground::Proof(limit) => write!(f, " (by {limit})"),
+        }
     }
 }
 

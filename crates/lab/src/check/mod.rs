@@ -16,6 +16,7 @@ mod first_answers;
 mod gaps;
 mod holdings;
 mod lives;
+mod progress;
 mod quorums;
 mod recovery;
 mod seals;
@@ -33,7 +34,7 @@ use anchors::Forks;
 pub use checkpoints::NEWS_S;
 pub use convergence::CALM_S;
 use descent::Saves;
-pub use excuses::{Excuse, Excused};
+pub use excuses::{Excuse, Excused, Ground};
 use gaps::Gaps;
 pub use recovery::{Limit, limit_reached};
 
@@ -106,6 +107,7 @@ pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     let forks = anchors::check(lines, &history, &gaps, &mut findings);
     let saves = Saves::of(lines, &history, &forks);
     convergence::check(lines, &history, &forks, &saves, &mut findings);
+    progress::check(lines, &history, &mut findings);
     checkpoints::check(lines, &history, &gaps, &mut findings);
     descent::check(lines, &history, &saves, &mut findings);
     answers::check(lines, &history, &gaps, &saves, &mut findings);

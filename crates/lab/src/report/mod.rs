@@ -11,7 +11,7 @@ mod phases;
 mod spread;
 mod summary;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
@@ -192,6 +192,21 @@ impl Report {
 
     /// Whether an epoch closed, every promise was kept, every event fired, and no peer crashed or host vanished.
     pub fn passed(&self) -> bool {
+        self.passed_but_for(&[])
+    }
+
+    /// The same, but these open bugs may have broken a promise.
+    pub fn passed_but_for(&self, issues: &[&str]) -> bool {
+        self.is_as_expected() && self.known_issues().all(|issue| issues.contains(&issue))
+    }
+
+    /// The open bugs that it has met.
+    pub fn known_issues(&self) -> impl Iterator<Item = &'static str> {
+        self.excuses.iter().filter_map(|used| used.excuse.known_issue())
+    }
+
+    /// Whether it has passed, or has failed only by open bugs.
+    pub fn is_as_expected(&self) -> bool {
         self.first_epoch_s.is_some()
             && self.violations.is_empty()
             && self.events_missed.is_empty()

@@ -31,7 +31,7 @@ impl fmt::Display for Report {
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
             writeln!(f, "Broken: {violation}")?;
         }
-        let verdict = match (self.passed(), self.excuses.iter().find_map(|it| it.excuse.known_issue())) {
+        let verdict = match (self.is_as_expected(), self.known_issues().next()) {
             (false, _) => "FAILED".into(),
             (true, Some(issue)) => format!("Failed as expected, by known issue {issue}"),
             (true, None) => "Passed".into(),

@@ -182,6 +182,11 @@ fn measurements_are_spread_over_the_peers_that_were_online() {
     assert_eq!(report.cpu_s_per_epoch.map(range), Some((2.0, 6.0, 3)));
 }
 
+/// The report of an untroubled run.
+pub(crate) fn passing() -> Report {
+    Some(report(&steady(2), 20.0)).filter(Report::passed).expect("it passes")
+}
+
 #[test]
 fn a_run_fails_on_a_violation_a_crash_a_missed_event_or_no_epoch() {
     for entry in [caught_up("a1"), Entry::Offline { how: Exit::Crash }] {

@@ -33,7 +33,7 @@ pub struct Calm {
 pub struct Progress {
     calm: Calm,
     look_at_s: f64,
-    /// What the organiser has run `recover` for. It does so only once.
+    /// What the organiser last ran `recover` for. It does so once, and once more if the log forks after that.
     pub limit: Option<Limit>,
     has_saved: bool,
     /// For each machine.
@@ -71,9 +71,14 @@ impl World<'_> {
         if (last_strike_s - 1.0..from_s - 1.0).contains(&clock_s) {
             self.director.give_up_waiting();
         }
-        if progress.limit.is_none() && clock_s >= progress.look_at_s {
+        let is_over = |progress: &Progress, machines: &[Machine]| {
+            clock_s > progress.calm.from_s + CALM_S + OVERTIME_S && progress.has_recovered(machines)
+        };
+        let is_time = clock_s >= progress.look_at_s;
+        if progress.limit != Some(Limit::Forked) && (is_time || is_over(&progress, &self.machines)) {
             progress.look_at_s += LOOK_EVERY_S;
-            if let Some(limit) = check::limit_reached(&self.record_so_far()) {
+            let calls_for_help = |limit: &Limit| *limit == Limit::Forked || is_time && progress.limit.is_none();
+            if let Some(limit) = check::limit_reached(&self.record_so_far()).filter(calls_for_help) {
                 match limit {
                     // Even if no peer has the other log any longer, the checker resumes its work only after an order.
                     Limit::Forked => self.sign_order(Intervention::Recovery),
@@ -84,7 +89,7 @@ impl World<'_> {
                 progress = Progress { limit: Some(limit), ..Progress::new(calm, self.machines.len()) };
             }
         }
-        if clock_s > progress.calm.from_s + CALM_S + OVERTIME_S && progress.has_recovered(&self.machines) {
+        if is_over(&progress, &self.machines) {
             self.director.end_early(self.now);
         }
         self.progress = Some(progress);

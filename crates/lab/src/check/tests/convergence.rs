@@ -15,16 +15,17 @@ pub(super) fn leave_r_behind(last_epoch: u64) -> Script {
 }
 
 #[test]
-#[should_panic(expected = "known issue CHECK 100")]
 fn a_peer_is_not_blamed_for_taking_a_skip_a_moment_after_the_others() {
-    let mut script = clean();
-    let skipped = Entry::CaughtUp { epoch: 7, seal: seal("a7"), state: state("a3"), backed: true };
-    script.seal(80.0, Sealed::skip(7, seal("a7"), seal("a3"), 3, state("a3")));
-    script.all(80.1, &["p", "q"], skipped.clone());
-    script.add(80.2, "r", skipped);
-    let found = check(&script.record());
-    assert!(found.iter().all(|it| it.evidence.contains("is at epoch 3 while")), "{found:?}");
-    assert!(found.is_empty(), "known issue CHECK 100: the checker compares numbers, and not seals");
+    let taken_at = |t| {
+        let mut script = clean();
+        let skipped = Entry::CaughtUp { epoch: 7, seal: seal("a7"), state: state("a3"), backed: true };
+        script.seal(80.0, Sealed::skip(7, seal("a7"), seal("a3"), 3, state("a3")));
+        script.all(80.1, &["p", "q"], skipped.clone());
+        script.add(t, "r", skipped);
+        script
+    };
+    assert_kept(&taken_at(80.2));
+    assert_broken(&taken_at(90.1), CatchingUp, Some("r"), "is at epoch 3 while");
 }
 
 #[test]

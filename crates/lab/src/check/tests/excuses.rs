@@ -134,7 +134,7 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
         (two_voters_gone(Exit::Quit, Exit::Kill), Excuse::VotersNotReplaced, Some("HANG 4")),
         (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
         (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
-        (behind_on_a_full_disk(), Excuse::CannotMark, Some("CHECK 2")),
+        (behind_on_a_full_disk(), Excuse::CannotMark, None),
         (saved_just_after_a_loss(), Excuse::CopyJustLost, Some("CHECK 2")),
     ] {
         assert_eq!((excuses(&script), excuse.known_issue()), (vec![excuse], issue));
@@ -143,15 +143,53 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue CHECK 2")]
 fn a_record_fails_if_only_an_open_bug_excuses_it() {
-    let scripts = [
+    for script in [
         two_voters_gone(Exit::Quit, Exit::Kill),
         newcomer_whose_invitation_leads_nowhere(),
         blackout_whose_holder_stays_away(),
-        behind_on_a_full_disk(),
         saved_just_after_a_loss(),
-    ];
-    let passing = scripts.iter().filter(|script| check(&script.record()).is_empty()).count();
-    assert!(passing == 0, "known issue CHECK 2: {passing} records pass that break a promise");
+    ] {
+        let mut report = crate::report::tests::passing();
+        (report.violations, report.excuses) = examine(&script.record());
+        assert!(!report.passed() && report.to_string().contains("Failed as expected"), "{report}");
+    }
+}
+
+#[test]
+fn every_excuse_names_a_bug_or_a_proof_that_the_journal_has() {
+    let pages = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../journal/bugs")).unwrap();
+    let journal = String::from_iter(pages.filter_map(|page| std::fs::read_to_string(page.unwrap().path()).ok()));
+    let quoted = include_str!("../excuses.rs").lines().filter(|line| line.trim_start().starts_with("Self::"));
+    let names = Vec::from_iter(quoted.filter_map(|line| line.split('"').nth(1)));
+    assert!(names.len() > 10);
+    names.iter().for_each(|name| assert!(journal.contains(&format!("# {name}:")), "{name}"));
+}
+
+/// Peer r naps every 40 s, so there is no calm.
+#[test]
+fn a_storm_fails_if_an_epoch_could_close_and_does_not() {
+    for (trainers, closes_at_s, is_allowed) in [(&ALL[..2], 140.0, true), (&ALL[..2], 160.0, false), (ALL, 160.0, true)]
+    {
+        let mut script = clean();
+        script.all(-11.0, ALL, link(1000.0, true, true));
+        for t in [25.0, 65.0, 105.0, 145.0] {
+            script.add(t, "r", Entry::Offline { how: Exit::Sleep });
+            script.add(t + 1.0, "r", Entry::Online);
+        }
+        script.seal_epoch(closes_at_s, "a4", "a3", trainers);
+        let offers = script.lines.iter_mut().filter(|line| matches!(&line.entry, Entry::Offered(it) if it.epoch == 4));
+        offers.for_each(|line| line.t = 30.0);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, None, "steady peers offered its target"),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue CHECK 2")]
+fn the_record_shows_whether_a_leader_could_have_known_of_a_lost_copy() {
+    let (_, used) = examine(&saved_just_after_a_loss().record());
+    assert!(used.iter().all(|it| it.excuse.known_issue().is_none()), "known issue CHECK 2: neither blamed nor cleared");
 }

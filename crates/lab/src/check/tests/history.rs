@@ -453,6 +453,38 @@ fn a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update
 }
 
 #[test]
+fn nor_need_it_beside_a_sleeper_that_never_had_that_update() {
+    let mut script = five();
+    script.add(51.0, "u", Entry::Offline { how: Exit::Sleep });
+    script.close(53.0, "b7", "a6", &FIVE[..4]);
+    add_anchor(&mut script, 53.5, signed_by(&FIVE[..4], anchor(4, "b7", "a2", FIVE)));
+    script.add(54.0, "p", Entry::ToldBacked { epoch: 7, seal: seal("b7") });
+    script.all(55.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
+    script.all(56.0, FIVE, Entry::Online);
+    add_anchor(&mut script, 57.0, anchor(5, "b7", "a2", FIVE));
+    script.close(60.0, "a7", "a6", FIVE);
+    add_anchor(&mut script, 60.5, anchor(6, "a7", "a2", FIVE));
+    script.close(70.0, "a8", "a7", FIVE);
+    assert!(!check(&script.record()).iter().any(|it| it.evidence.contains("though voter u ran")));
+}
+
+#[test]
+fn a_peer_whose_wait_an_anchor_ends_has_ten_seconds_to_answer_though_others_were_running() {
+    for (answers_at_s, is_allowed) in [(122.0, true), (131.0, false)] {
+        let mut script = blackout(&FIVE[1..]);
+        script.add(52.1, "q", Entry::Journaled { epoch: 5, seal: seal("a5") });
+        let answer = skip(&mut script, 54.0, "c7", "a5", false);
+        script.all(55.0, &FIVE[1..4], answer.clone());
+        script.add(55.0, "u", Entry::Waiting { wait: Some(Wait::NewerState) });
+        add_anchor(&mut script, 120.0, signed_by(&FIVE[1..], anchor(4, "c7", "a2", FIVE)));
+        script.lines.last_mut().unwrap().peer = Some("q".into());
+        script.add(answers_at_s, "u", answer);
+        let found = check(&script.record());
+        assert_eq!(found.iter().all(|it| it.promise != CatchingUp), is_allowed, "{found:?}");
+    }
+}
+
+#[test]
 fn a_running_voter_that_never_got_a_backed_update_may_leave_it_only_if_no_copy_is_left() {
     let rest = &FIVE[..4];
     let is_blamed = |brought: Option<Entry>| {
