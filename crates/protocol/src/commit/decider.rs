@@ -68,7 +68,11 @@ impl Decider {
         let open = |cx: &Context, packed: PackedProposal| check(cx, plan, parent, packed.unpack(Some(parent))?);
         let answer = match message {
             Paxos::Prepare(ballot) if owns(ballot) => match self.acceptor.prepare(ballot) {
-                Ok(vote) => Paxos::Promise(ballot, vote.map(|(ballot, value)| (*ballot, value.packed(Some(parent))))),
+                Ok(vote) => {
+                    // It can no longer vote in an earlier ballot, whose update may have gone with its proposer.
+                    self.pending.take_if(|(asked_in, ..)| *asked_in < ballot);
+                    Paxos::Promise(ballot, vote.map(|(ballot, value)| (*ballot, value.packed(Some(parent)))))
+                }
                 Err(promised) => Paxos::Reject(promised),
             },
             Paxos::Accept(ballot, proposal) if owns(ballot) => match open(cx, proposal) {
@@ -204,4 +208,28 @@ pub(crate) fn check(
     proposal.check_follows(parent, cx.charter.staleness)?;
     let ours = proposal.round == plan.id && proposal.deciders == plan.decider_ids();
     if ours { Ok(proposal) } else { Err(SealError::BrokenChain) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CHARTER, chunks, closing, context, roster};
+
+    #[test]
+    fn a_decider_stops_waiting_to_vote_in_a_ballot_once_it_has_promised_a_later_one() {
+        let parent = Seal::genesis(&CHARTER);
+        let plan = Plan::new(parent.hash(), 1, roster(3));
+        let ids = plan.decider_ids();
+        let mut cx = context(ids[2]);
+        let mut decider = Decider::new(cx.now, 2, 3);
+        let proposal = check(&cx, &plan, &parent, UncheckedProposal::new(closing(&parent, 1, &chunks(1.0)))).unwrap();
+        cx.now = cx.now + BALLOT_LIFE;
+        let mut is_engaged_after = |from: usize, message| {
+            decider.on_message(&mut cx, &plan, &parent, ids[from], message);
+            decider.is_engaged()
+        };
+        assert!(is_engaged_after(0, Paxos::Accept(Ballot(0), proposal.packed(Some(&parent)))));
+        assert!(is_engaged_after(0, Paxos::Prepare(Ballot(0))));
+        assert!(!is_engaged_after(1, Paxos::Prepare(Ballot(1))));
+    }
 }
