@@ -1,11 +1,11 @@
 //! A sole decider's checkers: other members that take the step in private too, and say what they get.
 //!
-//! They have no vote, and no seal needs them. So a checker that is gone or slow costs only a short wait.
+//! They have no vote, and no seal needs them. So a checker that is gone or slow costs only a bounded wait.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::allreduce::round_leader::RoundLeader;
 use crate::runtime::context::Context;
@@ -14,13 +14,11 @@ use crate::types::ids::Seat;
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
 use crate::types::time::{Time, ms};
-use crate::types::timing::HEARTBEAT;
+use crate::types::timing::{HEARTBEAT, work_patience};
 use crate::wire::message::RoundMessage;
 
 /// With two, one that is faulty itself holds nothing up.
 const CHECKERS: usize = 2;
-/// The decider waits so long after its own step for one of them to agree.
-const PATIENCE: Duration = ms(1000);
 /// Once one has disagreed, it waits so long for the other, and then begins the round again.
 const DISPUTE: Duration = ms(5000);
 
@@ -75,7 +73,7 @@ impl Checkers {
         let states = Vec::from_iter(answers.filter(|(stepped, _)| *stepped == update).map(|(_, state)| state));
         let is_any_present = self.seats.iter().any(|&seat| leader.register.has(plan.contact(seat).id));
         let (patience, then) =
-            if states.is_empty() { (PATIENCE, Verdict::Passed) } else { (DISPUTE, Verdict::Disputed) };
+            if states.is_empty() { (patience(cx, plan), Verdict::Passed) } else { (DISPUTE, Verdict::Disputed) };
         if states.contains(&own) || !is_any_present {
             Verdict::Passed
         } else if cx.now - stepped_at < patience {
@@ -85,4 +83,11 @@ impl Checkers {
             then
         }
     }
+}
+
+/// How long the decider waits after its own step for a checker's: the time to send each the update, and then until their
+/// steps count as hung.
+fn patience(cx: &Context, plan: &Plan) -> Duration {
+    let bytes = cx.charter.bytes(Stage::Update);
+    plan.spreading_time(bytes) * CHECKERS as u32 / plan.roster.0.len() as u32 + work_patience(bytes)
 }
