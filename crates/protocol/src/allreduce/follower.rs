@@ -129,9 +129,10 @@ impl Follower {
     }
 
     /// Sends back someone who has come to us although our own leader is well. If we have doubts too, they are left to
-    /// knock again: by then it may be our turn.
+    /// knock again: by then it may be our turn. Not so if we have passed our turn on, or we and the next could wait for each other.
     pub fn redirect(&self, cx: &mut Context, plan: &Plan, to: PeerId) {
-        if self.answered && cx.now - self.spoke < HEARTBEAT + KNOCK {
+        let has_passed = self.passed_over(plan).iter().any(|&seat| plan.contact(seat).id == cx.me.id);
+        if has_passed || self.answered && cx.now - self.spoke < HEARTBEAT + KNOCK {
             cx.send_in(plan.id, to.into(), RoundMessage::Redirect(self.key, self.view));
         }
     }
