@@ -13,6 +13,8 @@ const SPAN: Duration = ms(2000);
 const MAX_MARKS: usize = 64;
 /// A link that is held to its speed by a token bucket may, after a rest, carry about this much at once.
 const BURST_BYTES: u64 = 512 << 10;
+/// An estimate from a burst was wrong if more bytes take this many times as long as it says.
+const BURST_ERROR: f64 = 3.0;
 
 #[derive(Default)]
 pub(super) struct Speedometer {
@@ -27,6 +29,8 @@ pub(super) struct Speedometer {
     busy_at: Option<Time>,
     /// Whether the link has ever been seen at its limit.
     was_full: bool,
+    /// Whether the estimate last rose on fewer bytes than a burst may have.
+    rests_on_burst: bool,
     /// How long acknowledgements have waited behind their senders' own chunks, to come all at once.
     bunching: Delay,
 }
@@ -80,11 +84,16 @@ impl Speedometer {
         if self.was_full && now - from < SPAN / 2 && total + bytes < BURST_BYTES.min(spell_bytes) {
             sample = sample.min(self.bytes_per_s);
         }
+        // Too high an estimate opens the window so far that the link never seems full, and nothing else would lower it.
+        let is_past_burst = total + bytes - before >= BURST_BYTES;
+        if is_past_burst && std::mem::take(&mut self.rests_on_burst) && BURST_ERROR * sample < self.bytes_per_s {
+            (self.bytes_per_s, self.was_full) = (sample, true);
+        }
         self.was_full |= now - self.slack_at >= SPAN;
         // Any other sample from a spell's start is a lower bound. A later one may be high by chance, and says that the
         // link has slowed only if the link was kept full.
         if sample > self.bytes_per_s * if before == 0 { 1.0 } else { 1.25 } {
-            self.bytes_per_s = sample;
+            (self.bytes_per_s, self.rests_on_burst) = (sample, !is_past_burst);
         } else if sample > self.bytes_per_s || now - self.slack_at >= SPAN {
             self.bytes_per_s += (sample - self.bytes_per_s) * (now - last_at).as_secs_f64().min(1.0);
         }

@@ -67,6 +67,15 @@ fn a_slow_links_burst_after_a_rest_is_not_taken_for_speed_but_its_recovery_is() 
 }
 
 #[test]
+fn a_first_burst_is_believed_only_until_more_bytes_have_been_timed() {
+    let mut link = Link(Speedometer::default(), Time(ms(2)));
+    link.0.restart(Time::default());
+    link.0.delivered(link.1, 64_000, SPELL_BYTES);
+    link.carry(1_500_000, true);
+    assert!(link.0.estimate().0 < 2_000_000, "{:?}", link.0.estimate());
+}
+
+#[test]
 fn having_little_to_send_is_not_taken_for_a_slow_link() {
     let mut link = Link::busy_at(1_000_000);
     link.carry(10_000, true);
