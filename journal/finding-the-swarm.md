@@ -63,10 +63,12 @@ From the fourth row on, a peer that has found nobody always asks. The real runs 
 | 7402 | 17 | 26 | 10 | 29 | 341 | 0 |
 | 7403 | 22 | 33 | 10 | 34 | 350 | 0 |
 
-No real run has passed yet. In the last, the two who were blamed had found the swarm in 3 s without the DHT, and then waited for an anchor until 60.0 s. Why that was late was not traced.
+None of those real runs passed. In the last, the two who were blamed had found the swarm in 3 s without the DHT, and then waited for an anchor until 60.0 s. Why that was late was not traced.
 
 ## What is untried
 
 The public DHT: its delays, how long it keeps a record, and the traffic. IPv6. A router whose outside port is not the peer's own, for which the guess is wrong. The simulator charges no bytes for lookups.
 
 A fourth run of founders-gone on real processes, with the final code on an overloaded machine, let the newcomers in within 45 s, and took 68, 30 and 65 s for the three later moves. One peer broke promise 4, which is not traced.
+
+A fifth real run, at aca1f257 on eight shared cores, passed with no violation and 253 epochs an hour. After each move of everybody, one roster had all peers again within 22 s. The machine still set the pace, and the longest epoch took 70 s.

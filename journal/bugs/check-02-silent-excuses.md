@@ -1,6 +1,6 @@
 # CHECK 2: runs passed that had lost saved checkpoints, shut newcomers out or never saved again
 
-**Narrowed.** The checker counts every excuse with its evidence, but still lets a run pass whose only excuse is one of the open bugs.
+**Narrowed.** A run that only an open bug excuses fails as expected, and a storm in which an epoch could close and does not fails. The record cannot show whether a leader knew of a lost copy.
 
 ## How it showed
 
@@ -34,22 +34,16 @@ With the protocol of b89677d the new rule finds the deletions in seeds 13007664 
 `cannot_mark` and `copy_just_lost` were let pass as if no system could do better, which the record does not prove. They now carry this bug's id.
 With any order releasing the holders again, the test of the new rule fails.
 
+## Excuses and storms
+
+- Every excuse names its open bug or its proof (`Excuse::ground`). A run that needs a bug's excuse has not passed, and `lab sim`, `run`, `sweep`, `merge` and `fuzz` exit with 3.
+  A test that meets such a bug must name it (`Report::passed_but_for`). `a_record_fails_if_only_an_open_bug_excuses_it` was the expected failure.
+- `cannot_mark` rests on [LIMIT 570](no-complete-fix.md#limit-570-a-peer-remembers-only-what-its-disk-keeps). The record does not show whether that peer warned its user.
+- `check/progress.rs` demands a seal two minutes after untouched peers have offered the target, or later on thin links. Its test is `a_storm_fails_if_an_epoch_could_close_and_does_not`.
+
 ## What is left
 
-A run still passes, with a line that says "known issue", if
-
-- a newcomer stays out because the peers that its invitation names are gone (LATE 1);
-- nothing is saved because voters that came back with new keys, or quit amid other faults or with too few left, were not replaced (HANG 4);
-- a blackout loses more than one epoch that only absent or harmed disks had;
-- a peer whose disk is full or hangs stays behind (`cannot_mark`). It may tell no epoch that it cannot write down. The record does not show whether it warned its user;
-- a checkpoint is called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's
-  word is on its way, but the record does not show when that word was sent, so a leader that could have known passes too.
-
-Neither of the two losses has a fix that keeps the other promises.
-
-- Epochs that only harmed disks had exist on no disk. For absent disks voters now [wait without a limit](lost-19-backed-epochs-given-up.md) if more than one backed epoch is at stake, and a minute for the rest.
-- A copy can be lost just after its holder's last word, however many words are asked for. To the leader that is the same as a loss just after the save, and the two holders that are left make it good in the same way.
-
-Nor does any rule demand that epochs close during a storm: [HANG 21](hang-21-hung-mark-stops-the-host.md) stopped a swarm for 148 s in a run that passed.
-
-Such a run's summary ends in "Failed as expected", but it exits with 0. The expected failure is `a_record_fails_if_only_an_open_bug_excuses_it`.
+- A checkpoint may be called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's word is on its way.
+  But the record does not show when that word was sent, so such a run is neither blamed nor cleared. The expected failure is `the_record_shows_whether_a_leader_could_have_known_of_a_lost_copy`.
+- The rule for storms misses a stall in which the target is never offered, or in which faults keep touching the trainers.
+- The tests of fixed fuzz seeds accept seeds that fail as expected.

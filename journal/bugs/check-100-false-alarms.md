@@ -1,6 +1,6 @@
 # CHECK 100: the lab's checker blames sound peers, or ends a run with a fork open
 
-**Open.** No fix has been tried.
+**Fixed.** Three rules no longer blame sound peers, and the lab's organiser ends a fork before the run ends. Nobody else has yet checked these changes.
 
 ## How it showed
 
@@ -10,12 +10,22 @@ Seven failing seeds of twelve were the lab's own fault. Behind three of them, sa
 ## Cause
 
 The checker compares numbers and not seals after a skip. It grants time after a wait only if nobody was running, and takes a voter that was off for one that ran.
-The lab's organiser recovers only once. The expected failure shows the first of these.
+The lab's organiser recovers only once.
+
+## Fix
+
+| seed at 31daad28 | the rule now | still blamed |
+| --- | --- | --- |
+| `1000098000325 --one-state` | A peer may be on the parent of the newest skip for 10 s | One that stays there longer, or is further back |
+| `1000098000396 --one-state` | A peer whose wait had a cause until an anchor has 10 s from then | One that waits longer, or had no cause |
+| `20000094000215` | A sleeper that never had an update does not count as keeping it through a blackout | Voters that leave an update which a sleeper had |
+| four that ended forked | The organiser looks once more before the end, and signs an order for a fork, also after a recovery | Such a run fails as expected, by LOST 7 |
 
 ## Tests
 
-One test is expected to fail: `a_peer_is_not_blamed_for_taking_a_skip_a_moment_after_the_others`.
+`a_peer_is_not_blamed_for_taking_a_skip_a_moment_after_the_others` was the expected failure. `a_peer_whose_wait_an_anchor_ends_has_ten_seconds_to_answer_though_others_were_running`
+and `nor_need_it_beside_a_sleeper_that_never_had_that_update` are new. The organiser's second look has no test of its own.
 
-## What is left
+## Cost
 
-Mend each rule as strictly as it is now, and have somebody else check that.
+The fuzzer reads each record once more.

@@ -68,4 +68,19 @@ Each unit test fails when its rule is taken out. Eviction was only read and unit
 With a third of 80 peers away, and each dropping out twice a minute, a majority of the deciders or a group's three owners seldom last through a close. Rounds are given up and mustered every 10 to 30 s,
 each begins its uploads again, and an epoch takes up to three minutes. One or two owners to a group were no better. Nothing is lost, and the pace comes back when the dropouts end.
 Nor does the fix help where each owner drops out about as often as an upload takes. Twelve peers on 5 Mbit/s, with uploads of 32 s and an owner asleep every 6 s, closed 9 epochs in four plays of 900 s before it and 6 after. Their deadline is over ten minutes.
+
+The cuts do the harm. With the test's sleeps alone, seed 4 closed an epoch every 19 to 27 s. With its cuts alone it closed none in 98 s, and the round was begun again six times.
+A peer that is cut off for 20 s goes on alone after 19, and may not take its seat again. So a round loses deciders for good, and each new round begins its uploads again.
+
+Two changes were tried on five seeds of 150 s, and neither was kept:
+
+| | epochs closed in all |
+| --- | --- |
+| as it is | 10 |
+| a leader calls back those in its line who lead only themselves after a cut | 6 |
+| that, and few owners after two setbacks | 9 |
+
+Parts that outlast a change of roster were not tried. The epoch of 65 s that the step's true cost once gave in `epochs_close_on_time_though_keepers_keep_dropping_out` no longer shows on its seed.
+That cost is charged again, and the longest epoch took 35 s.
+
 The expected failure is `a_round_ends_within_a_minute_though_peers_keep_dropping_out`, in `crates/lab/tests/known_issues.rs`.

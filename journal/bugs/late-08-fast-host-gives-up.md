@@ -17,6 +17,9 @@ The uploads are timed at the middle decider's uplink, if that is slower. A major
 member cannot stretch the wait. They are timed at the second round's owners' uplinks together, if that is slower still, up to ten minutes for one:
 a sole decider with a gigabit link gave every round up while it fetched the draft from a mate on DSL.
 
+A host that steps down hangs up on its slow followers, and so loses its own word of that. In one traced muster it and the next in line then checked in with each other until the round was given up.
+So a peer whose turn is over now sends on whoever comes to it (`Follower::redirect`, which has a unit test). The expected failure below still fails.
+
 ## Tests
 
 `a_round_that_moves_at_the_pace_of_its_links_…` and `a_fast_host_that_is_the_only_decider_…` in `crates/lab/tests/round_endings.rs`.

@@ -1,6 +1,6 @@
 # LATE 52: a round can stall for minutes on an owner that refuses every part
 
-**Open.** The swarm goes on by itself. Nothing is lost, and no answer is wrong.
+**Narrowed.** One of its three causes is removed, by which the host did not begin the round again. The whole stall has not been replayed since.
 
 ## How it showed
 
@@ -27,13 +27,14 @@ We did not trace why that peer was made the owner, why no undialable member stoo
 
 ## Fix
 
-None was tried.
+A decider forgets a proposal that awaits its vote once it has promised a later ballot, since it can never vote for it. As the next host it is then free to begin the round again for its guests.
 
 ## Tests
 
-**No test reproduces it.** Seed 140000006 shows it at 5a969e5. Any change to the protocol moves a seed.
-It only plays the seed, so a change to the protocol may make it pass by chance. It then needs a scenario aimed at the cause.
+`a_decider_stops_waiting_to_vote_in_a_ballot_once_it_has_promised_a_later_one`, in `commit/decider.rs`.
+
+As for the whole stall: **No test reproduces it.** Seed 140000006 shows it only at 5a969e5. The lab's checker now fails any run in which steady peers have offered the target and no seal comes for two minutes.
 
 ## What is left
 
-All of it. The round lasted 147 s, and 79 s of those came after the last churn.
+The fix was not played at that commit. A round whose only possible owner refuses parts, and that has no guests, still lasts until its deadline.

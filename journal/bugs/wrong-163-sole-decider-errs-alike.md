@@ -1,6 +1,6 @@
 # WRONG 163: a sole decider that errs alike twice seals a wrong state
 
-**Narrowed.** From version 3002 on, another member checks a sole decider's step, if one can within a second.
+**Narrowed.** From version 3002 on, another member checks a sole decider's step, unless none can within ten seconds or more.
 
 ## How it showed
 
@@ -17,15 +17,17 @@ Up to two other members take the step before the seal, and tell the decider what
 
 ## Tests
 
-`a_sole_decider_seals_no_state_that_it_has_miscalculated_alike_twice`, in `crates/lab/tests/wrong_steps.rs`.
+`a_sole_decider_seals_no_state_that_it_has_miscalculated_alike_twice`, in `crates/lab/tests/wrong_steps.rs`,
+and `nor_does_a_sole_decider_whose_checkers_are_seconds_behind_it`, in `crates/protocol/tests/hostile/wrong_steps.rs`.
 
 ## Cost
 
-Where at most two peers can be dialled, an epoch takes up to a second longer. Beside a large state the checkers step twice.
+Where at most two peers can be dialled, each seal waits for the quicker checker's download and step. Beside a large state the checkers step twice.
 
 Of only two peers, neither can tell which is wrong. So no epoch closes while either of them miscalculates.
 
 ## What is left
 
-A decider that is alone, or whose checkers are over a second behind it, still has only its own two results. To wait for them in full would put the slowest links' downloads into every epoch.
+The decider waits for 10 s, a second for each 25 MB of the update, and the time to send that twice. If it is alone, or no checker answers by then, it has only its own two results.
+A wait with no end would let one thin link or one silent member stop the run. We first tried a wait as long as the round had taken. But a round that follows a dispute takes no time, and sealed the wrong state.
 `a_lone_peer_seals_no_state_that_it_has_miscalculated_alike_twice` is expected to fail.

@@ -175,6 +175,7 @@ fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_o
     let plays = replacements_among_thin_uplinks(1);
     let is_prompt = |times: &&Vec<f64>| !times.is_empty() && times.iter().all(|t| (60.0..70.0).contains(t));
     assert!(plays.iter().filter(is_prompt).count() >= 5, "{plays:?}");
+    assert!(plays.iter().flatten().all(|t| (60.0..70.0).contains(t)), "{plays:?}");
 }
 
 /// One seed in five has that, so this plays until it finds one.

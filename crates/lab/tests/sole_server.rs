@@ -142,10 +142,21 @@ fn newcomers_do_not_replay_three_updates_where_the_state_is_the_size_of_one() {
 #[test]
 fn peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted() {
     for (seed, deed, limit_s) in [(1, "kill", 14.0), (2, "kill", 14.0), (3, "wipe", 11.0), (4, "wipe", 11.0)] {
-        let played = play(seed, &format!(r#"{{ at_s = 70, do = "{deed}", class = "server", for_s = 1 }}"#), Vec::new());
-        let back = played.lines.iter().rfind(|line| matches!(line.entry, Entry::Online)).unwrap();
-        let is_in_step = |line: &&Line| line.t > back.t && matches!(line.entry, Entry::CaughtUp { .. });
-        let took_s = played.lines.iter().filter(is_in_step).find(|line| line.peer == back.peer).unwrap().t - back.t;
+        let took_s = restart_s(seed, deed);
         assert!(took_s < limit_s, "seed {seed}: the server was in step {took_s:.1} s after its start");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue CHECK 572")]
+fn and_a_killed_server_is_in_step_as_soon_as_a_wiped_one() {
+    assert!((1..=2).all(|seed| restart_s(seed, "kill") < 11.0), "known issue CHECK 572: its anchor comes 8 s late");
+}
+
+/// How long after its start the server is in step again.
+fn restart_s(seed: u64, deed: &str) -> f64 {
+    let played = play(seed, &format!(r#"{{ at_s = 70, do = "{deed}", class = "server", for_s = 1 }}"#), Vec::new());
+    let back = played.lines.iter().rfind(|line| matches!(line.entry, Entry::Online)).unwrap();
+    let is_in_step = |line: &&Line| line.t > back.t && matches!(line.entry, Entry::CaughtUp { .. });
+    played.lines.iter().filter(is_in_step).find(|line| line.peer == back.peer).unwrap().t - back.t
 }

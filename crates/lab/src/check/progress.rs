@@ -14,6 +14,8 @@ use crate::record::{Entry, Exit, History, Line, Name};
 const CLOSE_S: f64 = 120.0;
 /// On top of that, the slowest link may carry so many updates for each peer.
 const UPDATES_PER_PEER: f64 = 4.0;
+/// And one peer may have to run the optimizer on the whole state, at this pace.
+const STEPPED_BYTES_PER_S: f64 = 5e6;
 
 #[derive(Default)]
 struct Peer {
@@ -61,6 +63,7 @@ impl Peer {
 pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) {
     let Some(target) = history.seals().filter_map(|sealed| sealed.target_samples).max() else { return };
     let update_mbit = history.start().and_then(|start| start.update_bytes).unwrap_or(0) as f64 * 8.0 / 1e6;
+    let step_s = history.start().and_then(|start| start.state_bytes).unwrap_or(0) as f64 / STEPPED_BYTES_PER_S;
     let (mut peers, mut circles) = (HashMap::<&Name, Peer>::new(), Circles::new(lines));
     let mut look_at_s = f64::INFINITY;
     for line in lines {
@@ -70,7 +73,7 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
             for circle in circles.iter() {
                 let members = Vec::from_iter(circle.members.iter().map(|name| &peers[name]));
                 let slowest_mbit = members.iter().filter_map(|peer| peer.mbit).fold(f64::INFINITY, f64::min);
-                let allowed_s = CLOSE_S + UPDATES_PER_PEER * members.len() as f64 * update_mbit / slowest_mbit;
+                let allowed_s = CLOSE_S + step_s + UPDATES_PER_PEER * members.len() as f64 * update_mbit / slowest_mbit;
                 if let Some(epoch) = offered_epoch(&members, target, line.t - allowed_s) {
                     let evidence = format!("is not made, though steady peers offered its target {allowed_s:.0} s ago");
                     findings.add(CatchingUp, line.t, None, epoch, evidence);

@@ -147,3 +147,24 @@ impl Follower {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{context, roster};
+
+    #[test]
+    fn a_peer_whose_leader_has_not_answered_sends_followers_on_only_if_its_own_turn_is_over() {
+        let plan = Plan::new(Default::default(), 0, roster(3));
+        let line = plan.decider_ids();
+        let redirects = |own: usize| {
+            let mut cx = context(line[own]);
+            let mut follower = Follower::new(Key::Swarm, cx.now);
+            follower.turn_to(View(1), cx.now);
+            cx.actions.clear();
+            follower.redirect(&mut cx, &plan, line[1]);
+            !cx.actions.is_empty()
+        };
+        assert_eq!([redirects(0), redirects(2)], [true, false]);
+    }
+}

@@ -1,0 +1,25 @@
+# CHECK 572: fault tests were loosened after they had failed
+
+**Narrowed.** Some are back as they were, as tests or as expected failures. The others are listed here.
+
+## How it showed
+
+A reading of [the changed tests](../changed-tests.md) at 31daad28 found fifteen such changes.
+
+## What is back
+
+| test | now |
+| --- | --- |
+| `epochs_close_on_time_though_keepers_keep_dropping_out` | The simulator charges the step its measured cost, and it passes |
+| `an_owner_that_vanishes_among_thin_uplinks…` | Its sixth play may replace no live owner either, and it passes |
+| `peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted` | The first bound of 11 s is an expected failure. All are seated 4.6 s after the restart, and report to the leader, which proposes its anchor only 8 s later |
+| `what_a_code_leaves_out_is_sent_later` | With the defaults and 100 steps it is an expected failure, `nor_is_it_over_that_bound_after_a_hundred_steps` |
+
+## What is left
+
+There was no time for these:
+
+- The tests that allow a warrant or a loss of backed epochs, which follow [LOST 7](lost-07-old-disks-vote.md) and [LOST 19](lost-19-backed-epochs-given-up.md), and the deleted expected failures of LOST 18 and of LATE 47 and 54.
+- The workload of `punched-storm`, the thresholds of `torch-storm` and `dense-storm`, and the outside checker's allowances for amendments and Muon.
+- The lab's allowances for hung disks, forced orders and amended targets.
+- `a_helper_holds_checkpoints…` compares only the epochs' numbers.
