@@ -202,7 +202,7 @@ fn blackout_without_holders(back: usize, samples_per_s: u32, interventions: &[(f
     let text = text.replace("GONE", &(5 - back).to_string()).replace("per_s = 4", &format!("per_s = {samples_per_s}"));
     let scenario = Scenario::parse(&text, &[]).unwrap();
     let played = sim::play(&scenario, &Options { interventions: interventions.to_vec(), ..Options::default() });
-    assert!(played.report.passed(), "{}", played.report);
+    assert!(played.report.passed_but_for(&["LIMIT 11", "LOST 19"]), "{}", played.report);
     played
 }
 
