@@ -238,8 +238,11 @@ impl<'a> Swarm<'a> {
         // One that cannot write its mark is in no roster, and so has no round for others to join.
         let is_running = |name: &&Name| self.peers[name].running_at().is_some() && self.peers[name].can_mark(t);
         match wait {
-            // No lab event raises a mark above what was sealed, or keeps a file from being read twice.
-            Wait::Mark | Wait::Disk => false,
+            // No lab event raises a mark above what was sealed, and only a disk that hangs keeps a file from being read twice.
+            Wait::Mark => false,
+            Wait::Disk => {
+                members.iter().any(|name| self.peers[name].wait == Some(wait) && !self.peers[name].has_room(t))
+            }
             Wait::State => self.holdings.lack_state(members),
             Wait::Backed => self.holdings.lack_backed(members),
             Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),

@@ -216,7 +216,7 @@ impl fmt::Display for Wait {
                 f,
                 "waiting for this peer's disk, as a file that leads to epoch {epoch} cannot be read and no peer in reach \
                  has got as far: check the disk, or start a peer that has that epoch. After 20 s this peer does without \
-                 the file, unless that would lose saved epochs or over 100 backed ones"
+                 the file, unless the read hangs, or that would lose saved epochs or over 100 backed ones"
             ),
             Self::Unanchored { since } => write!(
                 f,

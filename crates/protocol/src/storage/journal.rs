@@ -86,8 +86,12 @@ impl Journal {
 
     /// About how much room the updates take that are later than `base`.
     pub fn bytes_after(&self, cx: &Context, base: Option<Rank>) -> u64 {
-        let later = self.updates.iter().filter(|(rank, entry)| Some(**rank) > base && entry.seal.update.is_some());
-        later.count() as u64 * cx.charter.bytes(Stage::Update)
+        self.bytes_of(cx, |update| Some(update) > base)
+    }
+
+    pub fn bytes_of(&self, cx: &Context, which: impl Fn(Rank) -> bool) -> u64 {
+        let chosen = self.updates.iter().filter(|(rank, entry)| which(**rank) && entry.seal.update.is_some());
+        chosen.count() as u64 * cx.charter.bytes(Stage::Update)
     }
 
     /// Whether `seal`'s update would go on from its end.
@@ -231,12 +235,16 @@ impl Checkpoints {
         }
     }
 
-    /// Stores a state whole. What it replaces is deleted once it is synced.
+    /// Stores a state whole, unless the next checkpoint needs that room.
     pub(super) fn rebase(&mut self, cx: &mut Context, held: &Held) {
-        let rank = held.seal.rank();
-        if !self.stored.contains_key(&rank) && self.would_block_saving(cx, false) {
-            return;
+        if self.stored.contains_key(&held.seal.rank()) || !self.would_fill_disk(cx, &held.seal, false) {
+            self.store_base(cx, held);
         }
+    }
+
+    /// Stores a state whole. What it replaces is deleted once it is synced.
+    pub(super) fn store_base(&mut self, cx: &mut Context, held: &Held) {
+        let rank = held.seal.rank();
         self.store(cx, &held.seal, &held.state, false);
         (self.journal.base, self.journal.end) = (Some(rank), Some(rank));
         if self.stored[&rank].condition == Condition::Verified {
@@ -302,7 +310,7 @@ impl Checkpoints {
 
     /// The states and updates that lead to the ends of other branches than `ours`. Epochs may have been backed there on this
     /// disk's word, by anchors that this peer has missed. Only a fresh anchor for `ours` and against them rules that out.
-    fn left_branches(&self, cx: &Context, ours: &Seal) -> Vec<Rank> {
+    pub(super) fn left_branches(&self, cx: &Context, ours: &Seal) -> Vec<Rank> {
         let bases = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_))).map(|it| &it.seal);
         let ends = bases.flat_map(|base| self.journal.after(base).chain([base]).map(move |end| (base, end)));
         let ways = Vec::from_iter(ends.filter(|(_, end)| are_apart(ours, end)));

@@ -7,6 +7,7 @@
 //! limit on [`wear`], and serves others from this [`archive`].
 
 mod archive;
+mod exports;
 mod journal;
 mod records;
 mod relief;
@@ -249,7 +250,7 @@ impl Checkpoints {
                 let seal = twin.seal.clone();
                 self.store(cx, &seal, &held.state, false);
             }
-            self.rebase(cx, held);
+            self.store_base(cx, held);
         }
     }
 
@@ -363,8 +364,10 @@ impl Checkpoints {
         self.journal(cx, held, is_checkpoint, cx.charter.longest_journal(), exchange);
     }
 
+    /// A full disk would cost the journals of the branches that it has left, which may have backed epochs.
     fn is_worth_its_room(&self, cx: &Context, checkpoint: &Seal) -> bool {
-        has_holders(checkpoint) || !self.would_block_saving(cx, true)
+        let may_fill_disk = || checkpoint.halt().is_some() || self.left_branches(cx, checkpoint).is_empty();
+        !self.would_fill_disk(cx, checkpoint, true) || has_holders(checkpoint) && may_fill_disk()
     }
 
     /// Nothing is deleted while it is written, cannot be read, or is reserved.

@@ -168,8 +168,11 @@ impl Checkpoints {
     /// The seal to which the disk is being read, while that goes well.
     pub fn resuming_to(&self) -> Option<&Seal> {
         let is_busy = !matches!(self.resume.stage, Stage::Idle | Stage::Planning) && !self.resume.has_hung;
-        let base = || self.seal_of(self.resume.wants()?);
-        self.resume.updates.back().or_else(base).filter(|_| is_busy && self.resume.awaited.is_none())
+        self.read_up_to().filter(|_| is_busy && self.resume.awaited.is_none())
+    }
+
+    fn read_up_to(&self) -> Option<&Seal> {
+        self.resume.updates.back().or_else(|| self.seal_of(self.resume.wants()?))
     }
 
     /// Whether it is reading, and its disk has hung meanwhile.
@@ -190,7 +193,8 @@ impl Checkpoints {
 
     /// How far a file leads that it cannot read, if the peer waits for it or has no other state to go on from.
     pub fn awaits_file(&self) -> Option<Epoch> {
-        self.resume.awaited.filter(|_| !self.resume.does_without)
+        let hung = self.read_up_to().filter(|_| self.has_hung()).map(|seal| seal.epoch);
+        self.resume.awaited.filter(|_| !self.resume.does_without).or(hung)
     }
 
     /// Whether a file that it cannot read may lead to a better state than the peer has.

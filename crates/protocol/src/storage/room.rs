@@ -9,8 +9,10 @@ use std::time::Duration;
 use swarmstep_tensor::{Hash, Stage};
 
 use super::Checkpoints;
+use super::exports::Exports;
 use super::scrub::LIST_EVERY;
 use crate::runtime::context::Context;
+use crate::types::seal::Seal;
 use crate::wire::event::Space;
 
 /// Room that another program has taken costs no checkpoint until it has been gone for this long.
@@ -30,6 +32,7 @@ pub(super) struct Room {
     space: Option<Space>,
     /// For each recent listing since the disk last had room to spare, oldest first, the bytes that were free or in any of the peer's files.
     totals: VecDeque<u64>,
+    exports: Exports,
     /// The capacity, if the disk says.
     present_bytes: Option<u64>,
     /// The same, with what other programs have taken only lately.
@@ -54,7 +57,11 @@ impl Checkpoints {
         let updates = self.journal.synced_seals().filter(|seal| seal.update.is_some()).count() as u64;
         let (state_bytes, journal_bytes) = (self.file_bytes(cx), updates * cx.charter.bytes(Stage::Update));
         let older = self.optional().count() as u64;
+        let total = space.free_bytes.saturating_add(states * state_bytes + space.log_bytes);
+        let saves = cx.anchors.newest().floor.rank.closed / cx.charter.checkpoint_every.max(1);
+        let exported_bytes = self.room.exports.on_listed(saves, total, state_bytes);
         let totals = &mut self.room.totals;
+        totals.iter_mut().for_each(|total| *total = total.saturating_sub(exported_bytes));
         // With no shortage, the peer must not grow into room that others have taken. With a quota the earlier figures
         // were too high, and it is probably this peer's own files that have reached it.
         if space.free_bytes >= spare_states(cx) * state_bytes || space.is_over_quota {
@@ -130,10 +137,16 @@ impl Checkpoints {
         self.free_bytes(cx).is_some_and(|free| (state_bytes..state_bytes + bytes).contains(&free))
     }
 
-    /// Whether a state that cannot be saved would take the room of the next that can, even after what it replaces has gone.
-    pub(super) fn would_block_saving(&self, cx: &Context, checkpoint: bool) -> bool {
-        self.takes_last_room(cx, self.file_bytes(cx).saturating_sub(self.journal.bytes_after(cx, None)))
-            && !self.stored.values().any(|old| old.is_replaced_by_later(checkpoint, &self.records))
+    /// Whether the state of `seal` would take the room of the next, even after what it replaces has gone.
+    pub(super) fn would_fill_disk(&self, cx: &Context, seal: &Seal, checkpoint: bool) -> bool {
+        if !self.takes_last_room(cx, self.file_bytes(cx)) {
+            return false;
+        }
+        let left = self.left_branches(cx, seal);
+        let freed_bytes = self.journal.bytes_of(cx, |update| !left.contains(&update));
+        let mut others = self.stored.values().filter(|old| !left.contains(&old.seal.rank()));
+        self.takes_last_room(cx, self.file_bytes(cx).saturating_sub(freed_bytes))
+            && !others.any(|old| old.is_replaced_by_later(checkpoint, &self.records))
     }
 
     /// Whether the disk is so nearly full that the state should be stored whole, in place of the next update.

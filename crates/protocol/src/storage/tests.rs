@@ -602,3 +602,17 @@ fn a_peer_that_is_no_holder_journals_every_quick_epoch_beside_a_large_frozen_bas
         assert_eq!(checkpoints.synced(seal), Some(seal.rank()));
     }
 }
+
+#[test]
+fn a_peer_that_leaves_stores_its_state_though_that_takes_the_last_room() {
+    let seals = history(15);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([&seals[10]], 0));
+    let state_bytes = CHARTER.state_bytes();
+    let space = Space { free_bytes: state_bytes * 13 / 10, state_bytes, log_bytes: 0, is_over_quota: false };
+    checkpoints.on_space(Some(space));
+    checkpoints.measure_room(&cx, &[seals[10].hash()].into());
+    let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+    replica.resume(&mut cx, seals[15].clone(), chunks(15.0).into());
+    checkpoints.store_parting(&mut cx, replica.held().unwrap());
+    assert_eq!(epochs(&checkpoints), [10, 15]);
+}

@@ -691,10 +691,9 @@ fn a_peer_whose_disk_hangs_as_it_starts_does_not_offer_to_be_an_orders_voter() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 11")]
 fn a_peer_whose_disk_hangs_as_it_starts_says_so() {
     let (mut swarm, _) = led_until_a_sound_peer_comes(0, 2);
     swarm.run(NAP, |_| false, |_, _| {});
     let waits = swarm.peer(0).snapshot().assurance.waits;
-    assert!(matches!(waits, Some(Wait::Disk { .. })), "known issue LATE 11: it gives its wait as {waits:?}");
+    assert!(matches!(waits, Some(Wait::Disk { .. })), "it gives its wait as {waits:?}");
 }

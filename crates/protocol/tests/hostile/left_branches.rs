@@ -145,18 +145,33 @@ fn a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back() 
     }
 }
 
+/// The holder leaves its branch, and then another program takes the rest of its disk.
+fn lost_once_the_disk_is_filled() -> usize {
+    let (mut swarm, told) = backed_behind_the_holders_back(0);
+    meet_the_loner(&mut swarm, &told, 60);
+    swarm.disk(HOLDER).room = Some(2);
+    pass(&mut swarm, 60);
+    lost_once_all_meet(&mut swarm, &told)
+}
+
 #[test]
 fn a_full_holder_that_gives_up_the_only_journal_of_backed_epochs_costs_at_most_a_hundred_updates() {
+    let lost = lost_once_the_disk_is_filled();
+    assert!((2..=100).contains(&lost), "{lost} backed epochs are lost");
+}
+
+#[test]
+fn a_full_holder_keeps_the_only_journal_of_backed_epochs() {
     for room in [2, 3] {
         let (_, lost) = lost_with_room_for(room);
-        assert!((2..=100).contains(&lost), "room for {room}: {lost} backed epochs are lost");
+        assert!(lost <= 1, "room for {room}: {lost} backed epochs are lost");
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue LOST 27")]
-fn a_full_holder_keeps_the_only_journal_of_backed_epochs() {
-    assert!(lost_with_room_for(3).1 <= 1, "known issue LOST 27: it keeps only the longest branch");
+fn so_does_one_whose_disk_another_program_fills() {
+    assert!(lost_once_the_disk_is_filled() <= 1, "known issue LOST 27: it keeps only the longest branch");
 }
 
 /// The voters who are `small` have room for two states. They train slowly behind a cut, and so will leave their branch.
@@ -205,7 +220,7 @@ fn so_it_is_if_one_of_three_leaves_its_branch_while_another_is_down() {
 #[test]
 fn so_it_is_if_that_one_starts_again_on_a_disk_that_the_left_branch_fills() {
     let mut swarm = cut_off_with_small_disks(3, &[1], Some(2));
-    swarm.disk(1).room = None;
+    swarm.disk(1).room = Some(100);
     pass(&mut swarm, 60);
     assert_eq!(swarm.disk(1).states.len(), 2);
     swarm.disk(1).room = Some(2);

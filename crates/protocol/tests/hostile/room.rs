@@ -140,14 +140,13 @@ fn holders_that_share_a_disk_do_not_wait_for_each_other_to_free_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 510")]
 fn a_holder_makes_room_for_a_program_that_copies_each_saved_checkpoint_to_its_disk() {
     for room in [40, 41] {
         let charter = Charter { checkpoint_every: 4, ..charter() };
         let mut swarm = Swarm::of(0, charter, 3, |_| Box::new(Steady)).with_history(u64::MAX);
         let copy = |swarm: &mut Swarm, _: &Letter| swarm.disk(1).room = Some(room - saved(swarm.peer(1)) as usize / 4);
         let goes_on = swarm.run(LASTING - MINUTE, |swarm| saved(swarm.peer(1)) >= 4 * 30, copy);
-        assert!(goes_on, "known issue HANG 510: with room for {room}, saving stopped at {}", saved(swarm.peer(1)));
+        assert!(goes_on, "with room for {room}, saving stopped at {}", saved(swarm.peer(1)));
     }
 }
 
