@@ -91,7 +91,9 @@ impl Replica {
         if self.origin.anchored != Some(head) && self.chain.get(head).is_some() {
             self.origin.anchored = Some(head);
         }
-        self.origin.is_witnessed = self.origin.is_witnessed || self.has_passed(head);
+        self.origin.is_witnessed = self.origin.is_witnessed
+            || self.has_passed(head)
+            || self.position().is_some_and(|own| self.has_witnesses(cx, own));
     }
 
     /// Whether `later` is `seal`, or follows from it in the chain.
@@ -105,14 +107,17 @@ impl Replica {
         seal.epoch.0 == 0 || named.any(|named| self.leads_to(seal, named))
     }
 
+    fn has_witnesses(&self, cx: &Context, seal: &Seal) -> bool {
+        let witnesses = cx.witnesses.held(cx).filter(|held| self.leads_to(seal, held.seal)).count();
+        witnesses >= 2 || witnesses == 1 && cx.witnesses.guard(cx) == Some(Guard::One)
+    }
+
     /// Whether the downloaded state of `seal` may be held. If so, notes where it comes from.
     pub(super) fn admits(&mut self, cx: &Context, seal: &Seal) -> bool {
-        let witnesses = cx.witnesses.held(cx).filter(|held| self.leads_to(seal, held.seal)).count();
-        let guard = cx.witnesses.guard(cx);
-        if self.is_anchored(cx, seal) || witnesses >= 2 || witnesses == 1 && guard == Some(Guard::One) {
+        if self.is_anchored(cx, seal) || self.has_witnesses(cx, seal) {
             self.origin.pass(cx.now, self.chain.up_to(seal.hash()));
             self.origin.is_witnessed = true;
-        } else if guard == Some(Guard::Off) && cx.witnesses.may_do_without(cx, self.has_announced()) {
+        } else if cx.witnesses.guard(cx) == Some(Guard::Off) && cx.witnesses.may_do_without(cx, self.has_announced()) {
             self.origin.begin_at(cx.now, seal);
         } else {
             self.origin.doubted_since.get_or_insert(cx.now);
@@ -144,7 +149,8 @@ impl Replica {
         };
         let has = |seal: Hash| theirs.get(seal).is_some();
         // This goes by rank, as their states may be older than these seals. It only decides what is worth downloading.
-        let witnesses = cx.witnesses.held(cx).filter(|held| !self.has_passed(held.seal) && tip.descends_from(*held));
+        let is_shared = |held: &Rank| self.has_passed(held.seal) || own.has_behind_it(*held);
+        let witnesses = cx.witnesses.held(cx).filter(|held| !is_shared(held) && tip.descends_from(*held));
         let head = cx.anchors.newest().head;
         // The seals that come with a download may not reach back to the head.
         let has_head = self.has_passed(head.seal) || self.origin.is_witnessed && own.has_behind_it(head);

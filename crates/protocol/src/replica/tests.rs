@@ -1,11 +1,16 @@
 //! What one replica chooses to fetch, and what it gives up.
 
 use super::high_water_mark::Mark;
-use super::{ABANDON_AFTER, Replica};
+use super::{ABANDON_AFTER, Held, Replica};
 use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
 use crate::runtime::context::Context;
+use crate::runtime::witnesses::Witnesses;
 use crate::transfer::{Exchange, Uplink};
+use crate::types::anchor::{Anchor, Guard, Order, Proof, Voter, Voters};
+use crate::types::chain::Chain;
 use crate::types::charter::Staleness;
+use crate::types::ids::{FileId, InvitationId};
+use crate::wire::message::Testimony;
 use crate::{Epoch, Seal};
 
 /// A replica that holds the first state, and has nobody to fetch from.
@@ -65,4 +70,27 @@ fn a_straggler_replays_a_few_updates_but_takes_the_state_when_that_is_far_smalle
         replica.fetch(&mut cx, &mut Exchange::default(), &[], true, false);
         assert_eq!(replica.target.is_some(), downloads, "{behind} behind");
     }
+}
+
+#[test]
+fn a_voter_that_is_still_where_two_branches_have_yet_to_part_draws_nobody_to_either() {
+    let (mut cx, mut replica, genesis) = at_genesis();
+    let old = sealed(closing(&genesis, 1, &chunks(1.0)));
+    let head = sealed(closing(&old, 0, &chunks(2.0)));
+    let [ours, theirs] = [2, 3].map(|term| sealed(closing(&head, term, &chunks(term as f32 + 1.0))));
+    let voter = |index| Voter { peer: peer(index).key, file: FileId(1), invitation: InvitationId(index.into()) };
+    let (floor, voters) = (genesis.checkpoint(), Voters::new((0..5).map(voter)));
+    let order = Order { era: 1, floor, head: Some(head.rank()), reached: head.epoch, voters };
+    let body = cx.anchors.newest().overruled(&CHARTER, order);
+    cx.anchors.restore(Anchor { body: body.into(), proof: Proof::Charter });
+    replica.resume(&mut cx, head.clone(), chunks(2.0).into());
+    replica.step_to(&mut cx, Held { seal: ours, state: chunks(3.0).into(), applied: None });
+
+    let shuns = [&old, &theirs].map(|held| {
+        let (newest, held) = (cx.anchors.id(), Some(held.rank()));
+        let testimony = Testimony { address: None, newest, held, guard: Guard::One, answer: false };
+        (1..3).for_each(|index| Witnesses::on_testimony(&mut cx, peer(index), testimony));
+        replica.shuns(&cx, &Chain::new(theirs.clone()))
+    });
+    assert_eq!(shuns, [true, false]);
 }

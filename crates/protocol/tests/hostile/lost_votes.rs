@@ -51,10 +51,9 @@ fn a_swarm_goes_on_after_its_dialable_voters_restart_while_others_lag() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 37")]
 fn and_if_they_have_lost_only_their_vote_files() {
     let goes_on = |seed| goes_on(&mut woken(seed, |disk| disk.votes = None));
-    assert!((0..3).all(goes_on), "known issue HANG 37: everybody is back, and for a minute no epoch is backed");
+    assert!((0..3).all(goes_on), "everybody is back, and for a minute no epoch is backed");
 }
 
 #[test]
