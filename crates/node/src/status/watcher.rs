@@ -335,6 +335,7 @@ impl Watcher {
             epochs_left,
             time_left_s: epochs_left.zip(self.rhythm.usual()).map(|(epochs, each)| epochs as f64 * each.as_secs_f64()),
             is_in_touch: peer.is_in_touch,
+            rests_on_doubt: peer.rests_on_doubt,
             finish: peer.finish,
             swarm_epoch: peer.tip.epoch.0,
             batches_dropped: peer.batches_dropped,

@@ -5,7 +5,7 @@ use std::fs;
 use std::net::TcpListener;
 
 use swarmstep_node::Ed25519Verifier;
-use swarmstep_node::disk::{MARK_FILES, read_seals};
+use swarmstep_node::disk::{MARK_FILES, read_seals, vouch_for_running};
 use swarmstep_node::status::{Phase, Wait, Warning};
 use swarmstep_node::{Config, JoinError, Status, StopError};
 use swarmstep_protocol::Note;
@@ -134,6 +134,11 @@ fn a_peer_without_a_vote_waits_for_the_only_voter_says_so_and_is_backed_once_tha
     assert_eq!((waiting.phase, waiting.epoch, waiting.backed_epoch), (Phase::Waiting, None, None));
 
     let first = Volunteer::start(Config { listen: swarm, public_address: Some(swarm), ..founder(folders[0].path()) });
+    // The voter is in doubt. Anchors are made, and call nothing backed.
+    let began = status_when(&second.node.handle(), |status| status.epoch.is_some());
+    let doubted = status_when(&second.node.handle(), |status| status.epoch > began.epoch.map(|epoch| epoch + 8));
+    assert_eq!((began.backed_epoch, doubted.backed_epoch), (None, None));
+    assert!(vouch_for_running(folders[0].path()).unwrap());
     let back = status_when(&second.node.handle(), |status| status.backed_epoch.is_some());
     assert!(back.waiting.is_none() && back.epoch > Some(epoch.0 + 8), "{back:?}");
     [second, first].into_iter().for_each(Volunteer::leave);

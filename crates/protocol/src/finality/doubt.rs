@@ -5,10 +5,13 @@
 //! voter is *in doubt*: it goes on voting, but until a person vouches for it, it keeps the voters too few to save anything,
 //! and answers no read.
 
+use std::collections::BTreeMap;
+
 use super::Position;
 use crate::runtime::context::Context;
 use crate::types::anchor::{AnchorLog, Voters, Warrant};
-use crate::types::ids::PeerKey;
+use crate::types::ids::{PeerId, PeerKey};
+use crate::types::time::Time;
 
 /// What one life of a peer knows of its own disk.
 pub(super) struct Doubt {
@@ -30,16 +33,30 @@ impl Doubt {
         !self.is_lifted && cx.charter.speaks_3001() && cx.anchors.could_have_gone_on_alone(cx.me.id.key)
     }
 
-    /// Any quorum of three or more would know of a later handover. An order is the organiser's word on where the run is.
+    /// Any quorum of three or more would know of a later handover.
     pub fn advance(&mut self, cx: &Context, position: &Position) {
-        let has_met_others = position.replica.assurance.has_quorum && cx.anchors.voters().can_save();
-        self.is_lifted |= has_met_others || cx.anchors.newest().is_order();
+        self.is_lifted |= position.replica.assurance.has_quorum && cx.anchors.voters().can_save();
         self.is_current |= position.replica.assurance.has_quorum && !self.holds(cx);
     }
+}
 
-    /// So is the organiser's warrant.
-    pub fn on_prevoted(&mut self, log: &AnchorLog, next: &Voters) {
-        self.is_lifted |= is_organisers(log, next);
+/// What a peer knows of a voter's doubt. Word of that goes before each anchor that was made in it, from peer to peer.
+#[derive(Default)]
+pub(crate) struct DoubtedAnchors {
+    /// Who has sent such word, and no anchors since.
+    senders: BTreeMap<PeerId, Time>,
+    /// Whether the newest anchor came with it.
+    pub has_newest: bool,
+}
+
+impl DoubtedAnchors {
+    pub(super) fn on_word(&mut self, cx: &Context, from: PeerId) {
+        self.senders.retain(|&sender, at| cx.is_present(sender, *at));
+        self.senders.insert(from, cx.now);
+    }
+
+    pub(super) fn take_word_of(&mut self, sender: PeerId) -> bool {
+        self.senders.remove(&sender).is_some()
     }
 }
 

@@ -179,12 +179,11 @@ impl Follower {
             let dropped = cx.anchors.voters().list().iter().filter(|voter| next.get(&voter.peer).is_none());
             dropped.for_each(|voter| cx.witnesses.call(cx.now, voter.peer));
         }
-        let prevoted = self.pending.take_if(|proposal| {
+        self.pending.take_if(|proposal| {
             let is_allowed = |next: &Voters| !is_in_doubt || doubt::allows(&cx.anchors, &cx.me.id.key, next);
             let will_do = || proposal.body.voters.iter().all(is_allowed) && is_valid(cx, position, rounds, proposal);
             able && file.votes_mut().prevote(proposal.ballot, &proposal.body, will_do)
         });
-        prevoted.iter().flat_map(|it| &it.body.voters).for_each(|next| self.doubt.on_prevoted(&cx.anchors, next));
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
         let synced = position.checkpoints.synced(position.replica.tip());
         // New voters can be a quorum by themselves, so each must have what the handover will make backed.

@@ -90,7 +90,13 @@ impl Leader {
 
     pub fn on_doubt(&mut self, cx: &Context, from: PeerKey) {
         self.doubters.insert(from, cx.now);
-        self.doubters.retain(|peer, _| cx.anchors.voters().get(peer).is_some());
+        // Others only pass the word on.
+        self.doubters.retain(|peer, _| cx.anchors.could_have_gone_on_alone(*peer));
+    }
+
+    /// Whether a voter has said that it is in doubt, at about the time of its last report.
+    pub fn has_doubter(&self) -> bool {
+        self.doubters.iter().any(|(peer, at)| self.reporters.get(peer).is_some_and(|it| it.at < *at + SILENCE))
     }
 
     /// Whether the voters would let `next` succeed them. A proposal that they refuse would hold up every anchor.

@@ -27,6 +27,7 @@ mod vote_writer;
 
 use std::sync::Arc;
 
+use self::doubt::DoubtedAnchors;
 use self::follower::Follower;
 pub(crate) use self::follower::likely_leaders;
 use self::leader::Leader;
@@ -70,6 +71,7 @@ pub(crate) struct Anchoring {
     pub rounds: Rounds,
     pub challenge: Challenge,
     pub reads: Reads,
+    pub doubted: DoubtedAnchors,
     file: FileWriter,
     follower: Follower,
     leader: Leader,
@@ -85,6 +87,7 @@ impl Anchoring {
             rounds,
             challenge,
             reads: Reads::default(),
+            doubted: DoubtedAnchors::default(),
             follower: Follower::new(cx, &file, is_claimed),
             leader: Leader::default(),
             file,
@@ -212,6 +215,17 @@ impl Anchoring {
 
     pub fn on_doubt(&mut self, cx: &Context, from: PeerId) {
         self.leader.on_doubt(cx, from.key);
+        self.doubted.on_word(cx, from);
+    }
+
+    /// Whether the anchors that have just come `from` a peer, or from this one as leader, were made in doubt.
+    pub fn were_made_in_doubt(&mut self, cx: &Context, from: PeerId) -> bool {
+        if from == cx.me.id { self.leader.has_doubter() } else { self.doubted.take_word_of(from) }
+    }
+
+    /// Whether the newest anchor rests on the word of a voter in doubt.
+    pub fn rests_on_doubt(&self, cx: &Context) -> bool {
+        self.doubted.has_newest && !cx.anchors.voters().can_save()
     }
 
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call) {

@@ -98,7 +98,15 @@ impl Peer {
     pub(super) fn on_anchoring(&mut self, from: PeerId, message: AnchorMessage) {
         match message {
             AnchorMessage::Ask(theirs) => self.send_anchors(from, theirs),
-            AnchorMessage::News(news) => self.on_news(from, news),
+            AnchorMessage::News(news) => {
+                let order = news
+                    .anchors
+                    .first()
+                    .filter(|it| it.body.is_order() && news.anchors.len() == 1 && news.after == AnchorId::default());
+                let id = order.and_then(Anchor::signed_id);
+                self.on_news(from, news);
+                id.into_iter().for_each(|id| self.on_delivered(from, id));
+            }
             AnchorMessage::AskEarlier(id) => {
                 let earlier = self.cx.anchors.handovers_up_to(id);
                 self.cx.send_anchoring(from.into(), AnchorMessage::Earlier(earlier));
@@ -111,7 +119,11 @@ impl Peer {
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
             AnchorMessage::InDoubt => self.anchoring.on_doubt(&self.cx, from),
-            AnchorMessage::Warrant(warrant) => self.on_warrant(from, warrant),
+            AnchorMessage::Warrant(warrant) => {
+                let id = warrant.signers.contains(&self.cx.me.id.key).then_some(warrant.id);
+                self.on_warrant(from, warrant);
+                id.into_iter().for_each(|id| self.on_delivered(from, id));
+            }
             AnchorMessage::Amendments(amendments) => self.on_amendments(from, amendments),
             AnchorMessage::Read(number, read) => self.on_read(from, number, read),
             AnchorMessage::Confirmation(confirmation) => self.on_confirmation(from, &confirmation),
@@ -128,6 +140,16 @@ impl Peer {
                     self.cx.send_anchoring(from.into(), AnchorMessage::Testimony(Testimony { held, ..own }));
                 }
             }
+        }
+    }
+
+    /// An order or a warrant vouches for this peer's disk only as the organiser's command delivers it, or has this peer
+    /// enact it. One that another peer brings may have been used already, before the disk went back to a snapshot.
+    fn on_delivered(&mut self, from: PeerId, signed_id: u64) {
+        let is_first_hand =
+            self.lender.is_visitor(from) || from == self.cx.me.id || from.key == *self.cx.anchors.organiser();
+        if is_first_hand && self.cx.anchors.signed_ids().contains(&signed_id) {
+            self.anchoring.on_claimed();
         }
     }
 
@@ -181,6 +203,11 @@ impl Peer {
         if let Some(last) = anchors.last().map(|last| last.body.id) {
             let age = log.age(self.cx.now).filter(|_| last == log.id()).map(Millis::from);
             let passes_shortcut = theirs < log.shortcut_id() && log.shortcut_id() <= last && !anchors[0].is_shortcut();
+            // The leader would take such a voter's word for its own, and the doubt would never end.
+            let is_free = log.could_have_gone_on_alone(self.cx.me.id.key) && !self.anchoring.is_in_doubt(&self.cx);
+            if self.anchoring.rests_on_doubt(&self.cx) && !is_free {
+                self.cx.send_anchoring(to.into(), AnchorMessage::InDoubt);
+            }
             self.cx.send_anchoring(to.into(), AnchorMessage::News(News { anchors, after: theirs, age }));
             if passes_shortcut {
                 self.send_shortcut(to);
@@ -213,6 +240,7 @@ impl Peer {
     }
 
     fn on_news(&mut self, from: PeerId, News { anchors, after, age }: News) {
+        let is_doubted = self.anchoring.were_made_in_doubt(&self.cx, from);
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
         let (was_fresh, shortcut) = (self.cx.anchors.age(self.cx.now).is_some(), self.cx.anchors.shortcut_id());
@@ -233,6 +261,7 @@ impl Peer {
                 self.cx.witnesses.on_order();
                 self.refused_logs.clear();
             }
+            self.anchoring.doubted.has_newest = is_doubted;
             self.anchoring.on_new_anchor(&mut self.cx);
             self.pass_on(from, before);
             self.leave_outdated_round();

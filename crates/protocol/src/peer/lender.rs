@@ -67,6 +67,8 @@ pub(crate) struct Lender {
     next_loan_at: Time,
     /// The last to be sought is first.
     sought: Vec<Rank>,
+    /// The last visitors to inquire, the newest first.
+    visitors: VecDeque<PeerId>,
 }
 
 /// The peer that is visited.
@@ -89,6 +91,9 @@ impl Lender {
     pub fn on_visit(&mut self, cx: &mut Context, leader: &Sources, from: PeerId, visit: Visit) {
         match visit {
             Visit::Inquire { anchor, widely, orders } => {
+                self.visitors.retain(|visitor| *visitor != from);
+                self.visitors.push_front(from);
+                self.visitors.truncate(MAX_WAITING);
                 let (anchors, holdings) = (cx.anchors.news_for(anchor), leader.holdings(cx, &self.sought));
                 let warrants = cx.anchors.warrants().iter().rev().take(MAX_ORDERS_SHOWN).filter(|_| orders);
                 let warrants = warrants.cloned().collect();
@@ -140,6 +145,11 @@ impl Lender {
         self.sought.retain(|rank| !found.contains(rank));
         self.sought.splice(..0, found);
         self.sought.truncate(MAX_SOUGHT);
+    }
+
+    /// Whether `peer` is a command that has lately asked what this one has.
+    pub fn is_visitor(&self, peer: PeerId) -> bool {
+        self.visitors.contains(&peer)
     }
 
     /// The states on loan.

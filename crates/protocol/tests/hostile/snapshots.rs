@@ -206,3 +206,42 @@ fn an_end_that_was_told_stands_at_the_close_though_the_steward_has_restarted_sin
     let finishes = [FIRST, 1].map(|it| swarm.peer(it).snapshot().finish);
     assert_eq!(finishes, [Some(Finish::LeaveUnconfirmed), Some(Finish::Leave)]);
 }
+
+#[test]
+fn a_forced_recovery_that_a_stale_peer_brings_again_does_not_end_the_doubt() {
+    let mut swarm = with_voters(2, true);
+    let disk = swarm.disk(FIRST);
+    let snapshot = (disk.mark, disk.states.clone(), disk.updates.clone(), disk.votes.clone(), disk.handovers.clone());
+    only(&mut swarm, &[FIRST, 6, 7]);
+    swarm.reboot(FIRST);
+    let warrant = warrant(&swarm, &[FIRST], &[FIRST]);
+    [FIRST, 1].into_iter().for_each(|index| give(&mut swarm, index, &warrant));
+    wait(&mut swarm, RECOVERY);
+    assert!(save(&mut swarm, &[FIRST, 6, 7]));
+
+    let disk = swarm.disk(FIRST);
+    (disk.mark, disk.states, disk.updates, disk.votes, disk.handovers) = snapshot;
+    only(&mut swarm, &[FIRST, 1, 8, 9]);
+    [FIRST, 1, 8, 9].into_iter().for_each(|index| swarm.reboot(index));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(FIRST).anchors().warrants().contains(&warrant), |_, _| {}));
+    wait(&mut swarm, 3 * RECOVERY);
+    assert!(has_one_saved_history(&swarm));
+    assert!(swarm.peer(FIRST).snapshot().is_in_doubt);
+}
+
+#[test]
+fn everybody_knows_that_the_anchors_rest_on_a_voter_in_doubt_until_it_is_claimed() {
+    for (voters, peers) in [(1, 1), (1, 2), (2, 2), (1, 6), (2, 6)] {
+        let (mut swarm, online) = (with_voters(voters, true), Vec::from_iter(0..peers));
+        let relying = |swarm: &Swarm| {
+            let snapshots = online.iter().map(|&index| swarm.peer(index).snapshot());
+            snapshots.filter(|it| it.assurance.backed.is_some() && !it.rests_on_doubt).count()
+        };
+        online.iter().for_each(|&index| swarm.reboot(index));
+        only(&mut swarm, &online);
+        assert!(!swarm.run(RECOVERY, |swarm| relying(swarm) > 0, |_, _| {}), "{voters} voters among {peers}");
+        assert!(get_backed(&mut swarm, &online, RECOVERY));
+        swarm.claim(FIRST);
+        assert!(swarm.run(RECOVERY, |swarm| relying(swarm) == peers, |_, _| {}), "{voters} voters among {peers}");
+    }
+}

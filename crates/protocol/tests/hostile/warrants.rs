@@ -43,6 +43,8 @@ pub fn signed(draft: Warrant, by: PeerKey) -> Warrant {
 }
 
 pub fn give(swarm: &mut Swarm, to: usize, warrant: &Warrant) {
+    let inquiry = serde_json::json!({ "anchor": swarm.peer(to).anchors().id(), "widely": false, "orders": true });
+    swarm.inject(crate::letter(VISITOR, to, serde_json::json!({ "Visit": { "Inquire": inquiry } })));
     swarm.inject(Letter { from: VISITOR, to, message: Message::warrant(warrant.clone()), payload: None });
 }
 

@@ -51,6 +51,7 @@ pub enum AnchorMessage {
     /// Part of a read of the floor, with the number of the question. From version 3001.
     Read(u64, Read),
     /// It goes before each report of a voter that, since its start, lets the voters be no more than two. From version 3001.
+    /// It also goes before any anchor that was made on such a voter's word.
     InDoubt,
 }
 
