@@ -45,6 +45,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 106](lost-106-cache-deletes-users-shards.md) | the cache deleted the user's own shards | fixed |
 | [LOST 201](lost-201-offline-recovery-ends-the-chosen-history.md) | a recovery with the key offline ends the history that was chosen | fixed |
 | [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | fixed |
+| [LOST 550](lost-550-leaver-stores-nothing.md) | a holder with room for only one more state stores nothing as it leaves | fixed |
 
 ## Wrong answers
 
@@ -291,7 +292,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 33](hang-33-voters-drawn-to-a-branch-without-witnesses.md) | after a short cut, voters were drawn again and again to a branch whose state they refuse | fixed |
 | [HANG 35](hang-35-failed-read-ends-the-peer.md) | a failed read just before its first answer ended the peer | fixed |
 | [HANG 36](hang-36-unreadable-state-still-offered.md) | one voter's unreadable state file keeps a restarted swarm of three waiting | fixed |
-| [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md) | if all dialable peers are wiped while an update spreads, the swarm can stop for good | **narrowed** |
+| [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md) | if all dialable peers are wiped while an update spreads, the swarm can stop for good | fixed |
 | [HANG 38](hang-38-deleted-state-stays-open.md) | a restarted peer with frozen tensors keeps a deleted state file open, and can fill a small disk | fixed |
 | [HANG 100](hang-100-no-export-after-a-rollback.md) | one lost disk after a rollback leaves nothing to export | fixed |
 | [HANG 101](hang-101-lora-classifier-refused-everybody.md) | LoRA for classification, with `base=`, refused everybody | fixed |
@@ -328,7 +329,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 132](hang-132-hung-disk-fills-the-memory.md) | a hung disk makes a peer's memory grow | fixed |
 | [HANG 133](hang-133-handovers-log-grows.md) | with no free inode, `handovers.log` grows every second | fixed |
 | [HANG 134](hang-134-kill-taken-for-a-copy.md) | where times of birth are whole seconds, a kill can cost the vote | fixed |
-| [HANG 135](hang-135-voters-leave-for-an-unwitnessed-branch.md) | the dialable voters keep leaving for a branch that has no witness in reach | **open** |
+| [HANG 135](hang-135-voters-leave-for-an-unwitnessed-branch.md) | the dialable voters keep leaving for a branch that has no witness in reach | fixed |
 | [HANG 200](hang-200-abandoned-order.md) | an order that was signed and never delivered stops `recover` for good | **narrowed** |
 | [HANG 210](hang-210-voters-split-by-resignations.md) | voters who differ on who has resigned follow two leaders for good | fixed |
 | [HANG 234](hang-234-follow-from-a-stopped-folder.md) | `export --follow` from a stopped peer's folder copies nothing | fixed |
@@ -347,7 +348,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 436](hang-436-update-takes-the-checkpoints-room.md) | an update takes the room of the checkpoint that is being written | fixed |
 | [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |
 | [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
-| [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | **open** |
+| [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | fixed |
 | [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | fixed |
 | [HANG 590](hang-590-quic-panic-aborts-the-peer.md) | a panic in the QUIC library aborts the whole process | fixed |
 | [HANG 613](hang-613-trainer-away-at-the-end.md) | a trainer that is away at the run's end waits for voters who have left | **open** |

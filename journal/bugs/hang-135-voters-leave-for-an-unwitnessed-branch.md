@@ -1,6 +1,6 @@
 # HANG 135: the dialable voters keep leaving for a branch that has no witness in reach
 
-**Open.** No fix has been tried.
+**Fixed.** The cause has a unit test. The stall itself has not shown since 31daad28.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ In seed 196000444, all four dialable peers slept for 35 s, and the others each t
 
 `shuns` counts a voter that is still at an ancestor of every branch as a witness, and `admits` does not (`replica/origin.rs`). A refusal is forgotten at each new seal.
 
+## Fix
+
+`shuns` counts no witness whose state is in the voter's own history. It used to know only those that the voter had passed in this life. A refusal is still remembered by seal, and not by branch.
+
 ## Tests
 
-**No test reproduces it.** The seed shows it only at 31daad28, and 100 seeds of a like scenario did not on later code.
+`a_voter_that_is_still_where_two_branches_have_yet_to_part_draws_nobody_to_either`, in `crates/protocol/src/replica/tests.rs`, failed before. The seed shows the stall only at 31daad28, so it was not played again.
 
-## What is left
+## Cost
 
-Count only witnesses beyond where the branches part, and remember a refusal by branch.
+None.

@@ -1,6 +1,6 @@
 # HANG 37: if all dialable peers are wiped while an update spreads, the swarm can stop for good
 
-**Narrowed.** It is mended for wiped peers. Those that lose only their vote files [can still stall a swarm](#what-is-left). It lasted until the dialable peers were stopped for a while. Nothing saved was lost.
+**Fixed.** It lasted until the dialable peers were stopped for a while. Nothing saved was lost.
 
 ## How it showed
 
@@ -51,17 +51,15 @@ No new message or format. The swarm still stands until the anchor is stale and t
 Where a hostile voter has scattered the others, one witness is enough, which is [what is left of HOLE 3](hole-03-one-member-replaces-the-weights.md#what-is-left).
 A wiped voter that has taken its weights there now passes them on, as any other voter does.
 
-## What is left
+## Voters that lose only their vote files
 
 The same tester deleted only `votes` on the three dialable voters of 13, while six slow voters slept through six epochs. With batches of 5 s on those, two runs of four were still stalled when they were stopped,
 after 110 and 170 s. With batches of 0.5 s three runs took 63, 63 and 15 s. It is no regression: bec331a stalled in both cases. One run was traced. It went on when a laggard's own branch outgrew the others',
 and six unbacked epochs were discarded. Nothing saved was lost.
 
-The dialable voters resume a state that is newer than the anchored head. `Origin::resume_at` leaves it without witnesses, and as they download nothing, `admits` never asks for any.
-So they have no state to pass on, and yet their guard stays at one.
+The dialable voters resumed a state that was newer than the anchored head. `Origin::resume_at` left it without witnesses, and as they downloaded nothing, `admits` never asked for any.
+So they had no state to pass on, and yet their guard stayed at one.
 
-`and_if_they_have_lost_only_their_vote_files`, in `crates/protocol/tests/hostile/lost_votes.rs`, is the expected failure. Its three seeds were all still stalled after 180 s, with a server answering a guard of one and no state.
-They go on within 32 s if the vote files are kept or copied. They also do if `resume_at` is made to call every state witnessed, which confirms the cause.
-That is no fix, as a restart would then make a witness of a peer that took its state with no guard.
+A state that is already held now counts as witnessed once enough witnesses name it, by the same rule as a download (`Replica::has_witnesses`). So a restart makes no witness that a download would not.
 
-No fix has been tried. One idea is to call a held state witnessed once enough witnesses name it, by the rule of `admits`. Until then, stop the dialable peers for half a minute: a test beside that one shows that the swarm then goes on.
+`and_if_they_have_lost_only_their_vote_files`, in `crates/protocol/tests/hostile/lost_votes.rs`, was the expected failure. This case was not played again on real processes.

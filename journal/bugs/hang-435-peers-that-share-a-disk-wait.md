@@ -24,7 +24,7 @@ On such a disk, a short shortage costs an older checkpoint for each new one that
 
 ## Attacks
 
-With this fix, two and three real peers went on saving on one disk. It does not always help against [a program that keeps taking room](hang-510-follower-pauses-a-holder.md).
+With this fix, two and three real peers went on saving on one disk. [A program that keeps taking room](hang-510-follower-pauses-a-holder.md) needed a fix of its own.
 
 These held before it: a disk that another program kept full, while its peer was started again and again, lost no checkpoint. Shortages that lasted ended after ten to twelve minutes, even with no room for a vote on any disk.
 Over a hundred rounds of full disks, kills, cuts, blackouts and interrupted rollbacks lost nothing that was saved.

@@ -1,6 +1,6 @@
 # HANG 510: `export --follow` pauses a holder whose older checkpoints fill the same disk
 
-**Open.** It came with the fix of [HANG 30](hang-30-holder-fills-its-own-disk.md#a-short-shortage-deleted-saved-checkpoints)'s cost, which deleted saved checkpoints and so was worse.
+**Fixed.** It came with the fix of [HANG 30](hang-30-holder-fills-its-own-disk.md#a-short-shortage-deleted-saved-checkpoints)'s cost, which deleted saved checkpoints and so was worse.
 
 ## How it showed
 
@@ -16,8 +16,16 @@ The follower takes a state's room at each save. The holder waits ten minutes for
 
 A holder with under four states free gave up two older checkpoints for each new one, without waiting. That cured it on real peers. But a short shortage on such a disk then costs saved checkpoints again, so it was left out.
 
-It could instead do so only if the shortage has outlasted a checkpoint that it stored. That has not been tried. Until then, set `--history` so that the exports fit too.
+## Fix
 
-## Test
+A holder notes how much room other programs leave it under each floor (`storage/exports.rs`). If that has shrunk over each of the last two pairs of floors, by no more than about a state for each save,
+it does not wait for up to one more state for each save. A sudden shortage is waited out as before.
 
-`a_holder_makes_room_for_a_program_that_copies_each_saved_checkpoint_to_its_disk`, in `crates/protocol/tests/hostile/room.rs`, is expected to fail.
+## Tests
+
+`a_holder_makes_room_for_a_program_that_copies_each_saved_checkpoint_to_its_disk`, in `crates/protocol/tests/hostile/room.rs`, was the expected failure. `storage/exports.rs` has a unit test.
+
+## Cost
+
+Any program that fills a nearly full disk at that pace costs older checkpoints at once, even if it later gives the room back. Beside such a program, a sudden shortage costs two.
+A follower that begins on a disk which is already full is recognised only after four saves, so the holder can still pause at first.

@@ -68,4 +68,4 @@ A voter's disk is seen to hang only once it has something to write, which may be
 A peer sums nothing until it has answered, so no epoch closes until the disk of a dialable peer works. The expected failure is `a_swarm_trains_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts`.
 The checker allows a wait for backed epochs only if more than the last is lacking, so it will blame the wait above if just that one is on the hung disk.
 
-A peer whose read hangs does not say so in its own status, and the others do not say whose disk they wait for. The expected failure is `a_peer_whose_disk_hangs_as_it_starts_says_so`.
+A peer whose read hangs says so in its own status (`a_peer_whose_disk_hangs_as_it_starts_says_so`), but the others do not say whose disk they wait for.

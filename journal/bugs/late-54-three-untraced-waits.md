@@ -27,4 +27,4 @@ The fuzzer found the first three among seeds 160000000..160004000, and we read t
 
 All of it. A shorter minute would end the second cause, but a blackout's holders are promised that minute.
 
-Seed 435001, with `--add full-disks,hung-disks,failed-reads`, waits for a seat at 5fe3615d. That has not been traced either.
+Seed 435001, with `--add full-disks,hung-disks,failed-reads`, waits for a seat at 5fe3615d and at aca1f257. That has not been traced either.

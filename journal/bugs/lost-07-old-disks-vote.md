@@ -91,11 +91,19 @@ The same test showed the next two cases on real peers. Rolling upgrades of two a
 The tests are `a_snapshot_brings_no_claim_back_that_has_been_used`, `beside_a_voter_in_doubt_no_read_passes_and_no_end_is_told_until_it_is_claimed`, and `test_a_first_peer_that_restarts_alone_is_backed_once_it_is_claimed_while_it_runs`.
 The cost is [HANG 420](hang-420-restart-awaits-a-claim.md).
 
+### A status in doubt, and a recovery that comes twice
+
+- **`status` called an old state backed.** The message `InDoubt` now also goes before each anchor that was made in doubt, from peer to peer. Under such an anchor a status has no `backed` and no `backed_epoch`.
+  A peer of an older release does not pass the word on. The test is `everybody_knows_that_the_anchors_rest_on_a_voter_in_doubt_until_it_is_claimed`.
+- **A stale peer brought a forced recovery to a snapshot from before it,** which ended the doubt, and a second history was saved. An order or a warrant now ends a doubt only as the organiser's command delivers it (`Peer::on_delivered`).
+  `a_forced_recovery_that_a_stale_peer_brings_again_does_not_end_the_doubt` failed before. No test replays an order.
+  The cost is a `claim`, if the command cannot reach that voter, or if the voter restarts before the first anchor after an order.
+
 ## What is left
 
-- **A voter in doubt still trains,** so that a reboot stops nobody's work. On a snapshot the first answers beside it lack what was saved, and so can the `backed` of `status`, which asks nobody.
-  None of that is saved, and the two logs conflict until `recover --force`. The expected failure is in `snapshots.rs`.
-- **A snapshot from before a forced order or warrant,** which a stale peer then brings again, is free of doubt. So is a snapshot with its memory.
+- **A voter in doubt still trains,** so that a reboot stops nobody's work. On a snapshot the first answers beside it lack what was saved. They are not backed.
+  None of that is saved, and the two logs conflict until `recover --force`. The expected failure is in `snapshots.rs`. To hold it back would stop every small run at each restart of its first peer, until a person came.
+- **A snapshot with its memory** is free of doubt.
 - A run at protocol 3000 has no doubt until it is upgraded.
 
 **A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot

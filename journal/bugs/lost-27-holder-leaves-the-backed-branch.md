@@ -56,7 +56,14 @@ None in formats or messages. While it has no quorum, a holder may keep two more 
 The bound was two branches on any disk, and a mark that failed or hung for any reason was taken for a full disk. A review of the limits found both.
 The test is `a_holder_that_may_keep_more_keeps_the_journals_of_further_branches_though_its_mark_fails`, in `crates/protocol/src/storage/tests.rs`.
 
+## A holder filled its own disk
+
+A holder stored a state that took its last room if that seemed to replace another. But the state of a left branch is not replaced, so the disk stayed full, and the holder then deleted that branch.
+Now it counts on no room from a left branch (`would_fill_disk` in `storage/room.rs`). While it keeps one, no checkpoint takes the last room either, unless the run halts there.
+
+`a_full_holder_keeps_the_only_journal_of_backed_epochs` was the expected failure. The cost is that such a holder stores nothing of its new branch until a quorum has ruled the old one out.
+
 ## What is left
 
-**A holder whose disk is full** gives up its left branches, and with them the epochs that only it had. It cannot tell which was backed. Keeping them was tried, and made the hang above.
-`a_full_holder_keeps_the_only_journal_of_backed_epochs`, in `left_branches.rs`, is expected to fail.
+**A holder whose disk is filled in another way** gives up its left branches, and with them the epochs that only it had. That takes another program, the state that it stores as it leaves, or the run's last checkpoint.
+It cannot tell which branch was backed. Keeping them all was tried, and made the hang above. `so_does_one_whose_disk_another_program_fills`, in `left_branches.rs`, is expected to fail.

@@ -29,3 +29,5 @@ Six or seven of twelve voters who restart wait again, and so do 14 to 19 of 32. 
 
 Among three voters or fewer, a forced warrant whose signers come back without their vote files. To count those as absent was tried. A wiped first peer among three voters then never answered again
 without a forced recovery, which failed `sole_server.rs`. The expected failure is in `crates/protocol/tests/hostile/snapshots.rs`.
+
+That test and `peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted` cannot both pass by any rule on who may confirm. In both, two voters who know of no warrant meet a third that has forgotten everything.
