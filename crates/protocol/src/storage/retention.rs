@@ -211,7 +211,9 @@ impl Checkpoints {
     /// The past floors and the optional checkpoints, those first that it gives up last.
     pub(super) fn older_by_worth(&self, cx: &Context) -> Vec<Rank> {
         let anchor = cx.anchors.newest();
-        let past = anchor.past_by_lifetime().filter_map(|past| self.checkpoints().find(|rank| rank.seal == past.seal));
+        let saved = self.checkpoints().filter(|&rank| self.record(rank) == Some(Record::Superseded));
+        let past =
+            anchor.past_by_lifetime(saved).filter_map(|past| self.checkpoints().find(|rank| rank.seal == past.seal));
         let undone = self.checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
         let (first, last) = if is_on_trial(anchor) { (undone, None) } else { (None, undone) };
         let best = Vec::from_iter(first.into_iter().chain(past).chain(last));

@@ -197,6 +197,45 @@ fn a_rollback_to_long_ago_undoes_a_saved_checkpoint_only_if_that_is_known_to_des
 }
 
 #[test]
+fn saved_checkpoints_that_an_order_cannot_place_are_kept_as_if_it_named_them() {
+    let floors = branches(&Seal::genesis(&CHARTER), 1..70);
+    let kept_after = |age: usize| {
+        let (mut cx, mut checkpoints, target) = (anchored(&[], 3), holding([], 12), &floors[4]);
+        let mut go_on = |cx: &mut Context, floor: &Seal| {
+            checkpoints.stored.append(&mut holding([floor], 0).stored);
+            save(cx, floor, 3);
+            checkpoints.records.insert(floor.hash(), Record::MaybeSaved);
+            follow(&mut checkpoints, cx, floor);
+        };
+        floors[..5 + age].iter().for_each(|floor| go_on(&mut cx, floor));
+        overrule(&mut cx, target, true);
+        let (eras, is_placed) = (after_rollback(cx.anchors.id().era), !cx.anchors.newest().past.is_empty());
+        let next = |parent: Seal, term| sealed(Body { eras: eras.clone(), ..closing(&parent, term, &chunks(-2.0)) });
+        let mut tip = target.clone();
+        for term in 100..130 {
+            tip = [term].into_iter().chain([0; 9]).fold(tip, next);
+            go_on(&mut cx, &tip);
+        }
+        (is_placed, epochs(&checkpoints)[0])
+    };
+    assert_eq!([kept_after(10), kept_after(60)], [(true, 10), (false, 10)]);
+}
+
+#[test]
+fn a_rollback_to_a_past_floor_that_is_older_than_the_trail_has_a_trail_of_its_own() {
+    let seals = history(130);
+    let (mut cx, mut tip) = (anchored(&[&seals[110], &seals[120], &seals[130]], 3), seals[130].clone());
+    // A branch for every update, so that the trail is full before the past floors are thinned.
+    for term in 2..62 {
+        tip = sealed(closing(&tip, term, &chunks(-1.0)));
+        save(&mut cx, &tip, 3);
+    }
+    assert_eq!([120, 130].map(|at| cx.anchors.newest().has_passed(seals[at].rank())), [None, Some(true)]);
+    overrule(&mut cx, &seals[130], true);
+    assert_eq!([&seals[120], &tip].map(|it| cx.anchors.newest().has_passed(it.rank())), [Some(true), Some(false)]);
+}
+
+#[test]
 fn a_checkpoint_whose_seal_names_a_floor_of_another_log_is_set_aside_though_it_was_copied_after_the_order() {
     let seals = history(10);
     let (ours, theirs) = (branches(&seals[10], 2..5), branches(&seals[10], 50..51));

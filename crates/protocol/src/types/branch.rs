@@ -105,6 +105,11 @@ impl Lineage {
         Some(self.0.get(at + 1).map_or((tip.closed, tip.epoch), |next| (next.from_closed, next.from_epoch)))
     }
 
+    /// The branches that it remembers, newest first, each with the epoch at which the history of `tip` leaves it.
+    pub(crate) fn ends(&self, tip: Rank) -> impl Iterator<Item = (RoundId, Epoch)> {
+        self.0.iter().rev().filter_map(move |branch| Some((branch.round?, self.end_of(branch.round?, tip)?.1)))
+    }
+
     /// Whether `seal` is in the history of `tip`, whose lineage this is.
     pub fn includes(&self, tip: Rank, seal: Rank) -> bool {
         self.end_of(seal.branch, tip).is_some_and(|(_, epoch)| seal.epoch <= epoch)

@@ -301,3 +301,26 @@ fn a_visitor_gets_a_checkpoint_that_is_older_than_a_catalogue_lists() {
         assert_eq!(until(swarm, SEAT, &mut visitor, Visitor::outcome).unwrap().seal.hash(), seal);
     }
 }
+
+#[test]
+fn a_rollback_by_seal_to_a_branch_that_the_newest_anchor_has_forgotten_names_the_floors_before_it() {
+    let swarm = &mut settled(u64::MAX);
+    (0..VOTERS).for_each(|index| swarm.disk(index).history_bytes = u64::MAX);
+    assert!(saves(swarm, &[0], 20));
+    let early = crate::warrants::anchors(swarm).filter(|anchor| anchor.saves());
+    let early = Vec::from_iter(early.map(|anchor| anchor.body.floor.rank));
+    let is_forgotten = |swarm: &Swarm, floor: Rank| swarm.peer(0).anchors().newest().has_passed(floor).is_none();
+    while !early.iter().any(|&floor| is_forgotten(swarm, floor)) {
+        let goal = swarm.closed() + 2;
+        (0..VOTERS).for_each(|index| swarm.reboot(index));
+        assert!(goal < 2000 && swarm.run(RECOVERY, |swarm| saved(swarm.peer(0)).closed > goal, |_, _| {}));
+    }
+    let target = early.iter().copied().filter(|&floor| is_forgotten(swarm, floor)).max().unwrap();
+    let oldest = *swarm.peer(0).anchors().newest().past.last().unwrap();
+    let mut visitor = arrive(swarm, SEAT);
+    visitor.verify(Wish::Seal(SealName::of(target.seal)));
+    until(swarm, SEAT, &mut visitor, Visitor::outcome).unwrap();
+    let order = visitor.draft().unwrap().order;
+    assert_eq!(order.past.last(), Some(&oldest));
+    assert!(early.into_iter().filter(|&floor| floor < target).all(|floor| order.has_passed(floor) == Some(true)));
+}

@@ -389,6 +389,7 @@ fn a_checkpoint_outside_the_anchored_history_is_had_by_its_seal_and_can_be_rolle
     let order = draft(wish, peers.clone()).unwrap();
     assert!(order.is_rollback() && order.floor == seal.checkpoint());
     assert!(order.past.iter().all(|past| past.epoch < Epoch(3)), "it does not descend from epoch 3");
+    assert!(order.past.iter().any(|past| past.epoch == Epoch(1)), "the two histories share epoch 1");
     assert!(matches!(visit(wish, peers[..1].into()).0, Err(VisitError::NoSuchSeal(_))));
 }
 

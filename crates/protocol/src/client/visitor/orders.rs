@@ -166,7 +166,7 @@ impl Visitor {
         // Epoch numbers do not show that, as a stale branch skips to the run's.
         let is_lacking = head.is_some() && newest.lacks_lasting(seal);
         let mut draft = Draft {
-            order: newest.overruled(&self.charter, order),
+            order: log.draft(&self.charter, order, seal),
             state: seal.rank(),
             overruled: newest.clone(),
             run_epoch: self.survey.run_epoch(),

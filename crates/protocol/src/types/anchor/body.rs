@@ -48,6 +48,12 @@ pub struct PastFloor {
     pub seal: Hash,
 }
 
+impl From<Rank> for PastFloor {
+    fn from(Rank { epoch, closed, seal, .. }: Rank) -> Self {
+        Self { epoch, closed, seal }
+    }
+}
+
 /// What an anchor says.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AnchorBody {
@@ -156,11 +162,17 @@ impl AnchorBody {
 
     /// What the organiser signs to give `order` in a run whose newest anchor is this one.
     pub fn overruled(&self, charter: &Charter, order: Order) -> Self {
+        let floor = order.floor.rank;
+        self.overruled_with(charter, order, self.trail_to(floor.branch, floor.epoch), Epoch(0))
+    }
+
+    /// The same, if `trail` leads to the order's floor, and that is known to share this history up to epoch `shared`.
+    pub(super) fn overruled_with(&self, charter: &Charter, order: Order, trail: Option<Trail>, shared: Epoch) -> Self {
         let Order { era, floor, head, reached, voters } = order;
-        // The floor of an order may be on any branch. Holders take the past floors for its ancestors, so no others stay.
         let is_past = self.past.iter().any(|past| past.seal == floor.rank.seal);
-        let unknown = (Trail::default(), if is_past { floor.rank.epoch } else { Epoch(0) });
-        let (trail, shared) = self.trail.and(self.floor.rank).leading_to(floor.rank).unwrap_or(unknown);
+        let trail = trail.or_else(|| is_past.then(|| Trail::default().and(floor.rank))).unwrap_or_default();
+        // The floor of an order may be on any branch. Holders take the past floors for its ancestors, so no others stay.
+        let shared = shared.max(trail.end());
         let mut past = self.past_before(floor);
         past.retain(|past| past.epoch <= shared);
         Self {
@@ -181,6 +193,12 @@ impl AnchorBody {
             nonces: Vec::new(),
             voters: Some(voters),
         }
+    }
+
+    /// The floors that lead to this epoch of a branch. `None` if it knows of no floor on that branch.
+    pub(super) fn trail_to(&self, branch: RoundId, epoch: Epoch) -> Option<Trail> {
+        // A full trail forgets its oldest branch to take the floor's.
+        self.trail.and(self.floor.rank).leading_to(branch, epoch).or_else(|| self.trail.leading_to(branch, epoch))
     }
 
     /// Whether it is an order that undoes all that came after its floor.
@@ -280,20 +298,23 @@ impl AnchorBody {
         self.floor == old || has_risen && self.has_passed(old.rank) != Some(false) && self.past.iter().all(is_shared)
     }
 
-    /// The floors to keep once `floor` is the newest: the newest of each [level](with_levels), and the oldest of all.
+    /// The floors to keep once `floor` is the newest.
     fn past_before(&self, floor: Checkpoint) -> Vec<PastFloor> {
-        let Rank { epoch, closed, seal, .. } = self.floor.rank;
-        let newest_first = std::iter::once(PastFloor { epoch, closed, seal }).chain(self.past.iter().copied());
-        let all: Vec<PastFloor> = newest_first.filter(|past| (1..floor.rank.closed).contains(&past.closed)).collect();
-        let mut levels = BTreeSet::new();
-        let kept = with_levels(&all).filter(|(level, past)| levels.insert(*level) || all.last() == Some(past));
-        kept.map(|(_, past)| past).collect()
+        let newest_first = std::iter::once(PastFloor::from(self.floor.rank)).chain(self.past.iter().copied());
+        thinned(&Vec::from_iter(newest_first.filter(|past| (1..floor.rank.closed).contains(&past.closed))))
     }
 
     /// The past floors, those first that later anchors will name for the longest. A holder with room for a few keeps the
     /// first that it has. Those are far apart, and it has them because they were among the first from the start.
-    pub(crate) fn past_by_lifetime(&self) -> impl Iterator<Item = PastFloor> {
-        let mut past = Vec::from_iter(with_levels(&self.past));
+    ///
+    /// An order leaves out the floors that it cannot show to lead to its own. So those of the holder's `saved` checkpoints
+    /// that are older than all that it names count as past floors too, unless they are known to be of another history.
+    pub(crate) fn past_by_lifetime(&self, saved: impl Iterator<Item = Rank>) -> impl Iterator<Item = PastFloor> {
+        let oldest = self.past.last().map_or(self.floor.rank.closed, |past| past.closed);
+        let unplaced = saved.filter(|&rank| rank.closed < oldest && self.has_passed(rank) != Some(false));
+        let mut unplaced = Vec::from_iter(unplaced.map(PastFloor::from));
+        unplaced.sort_by_key(|past| Reverse(past.closed));
+        let mut past = Vec::from_iter(with_levels(&[self.past.clone(), thinned(&unplaced)].concat()));
         past.sort_by_key(|(level, _)| Reverse(*level));
         past.into_iter().map(|(_, past)| past)
     }
@@ -360,6 +381,13 @@ impl AnchorBody {
     pub fn merit(&self, seal: &Seal) -> (Tier, Rank) {
         (self.tier(seal), seal.rank())
     }
+}
+
+/// Of some floors, newest first: the newest of each [level](with_levels), and the oldest of all.
+fn thinned(all: &[PastFloor]) -> Vec<PastFloor> {
+    let mut levels = BTreeSet::new();
+    let kept = with_levels(all).filter(|(level, past)| levels.insert(*level) || all.last() == Some(past));
+    kept.map(|(_, past)| past).collect()
 }
 
 /// Gives each of some floors, newest first, its level: the highest `n` for which a multiple of `2^n` updates was reached

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::bounded;
 use crate::types::branch::{Branch, Lineage, Rank};
-use crate::types::ids::Epoch;
+use crate::types::ids::{Epoch, RoundId};
 
 /// How many branches an anchor remembers. Only those count on which a checkpoint became the floor.
 const MAX_STRETCHES: usize = 48;
@@ -18,8 +18,12 @@ struct Stretch {
 }
 
 impl Stretch {
+    fn new(branch: RoundId, last: Epoch) -> Self {
+        Self { branch: *branch.0.0.first_chunk().expect("a hash is longer"), last }
+    }
+
     fn up_to(floor: Rank) -> Self {
-        Self { branch: *floor.branch.0.0.first_chunk().expect("a hash is longer"), last: floor.epoch }
+        Self::new(floor.branch, floor.epoch)
     }
 
     fn is_on(&self, branch: &Branch) -> bool {
@@ -49,12 +53,17 @@ impl Trail {
         self.0.iter().filter(|it| it.last > epoch).count() >= MAX_STRETCHES * 2 / 3
     }
 
-    /// The part that leads to `seal`, and the last epoch of that. `None` if no floor is known to have been on its branch.
-    pub(crate) fn leading_to(&self, seal: Rank) -> Option<(Self, Epoch)> {
-        let end = Stretch::up_to(seal);
+    /// The last epoch that it covers.
+    pub(crate) fn end(&self) -> Epoch {
+        self.0.last().map_or(Epoch(0), |it| it.last)
+    }
+
+    /// The part that leads to this epoch of a branch. `None` if no floor is known to have been on that branch.
+    pub(crate) fn leading_to(&self, branch: RoundId, epoch: Epoch) -> Option<Self> {
+        let end = Stretch::new(branch, epoch);
         let at = self.0.iter().position(|it| it.branch == end.branch)?;
         let last = self.0[at].last.min(end.last);
-        Some((Self([&self.0[..at], &[Stretch { last, ..end }]].concat()), last))
+        Some(Self([&self.0[..at], &[Stretch { last, ..end }]].concat()))
     }
 
     /// If the floors up to `floor`, whose trail this is, show that `tip` has left them: how many of its updates are kept.

@@ -14,12 +14,12 @@ use swarmstep_tensor::Hash;
 pub(crate) use self::orders::{MAX_ORDERS_SHOWN, MAX_SUPERSEDED};
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
 pub use self::warrant::{Warrant, WarrantError};
-use super::body::{Anchor, AnchorBody, AnchorId, Proof, Tier};
+use super::body::{Anchor, AnchorBody, AnchorId, Order, Proof, Tier};
 use super::voters::{Voter, Voters};
 use super::votes::{Certificate, Phase};
 use crate::types::branch::{Checkpoint, Rank};
 use crate::types::charter::{Amendments, Charter};
-use crate::types::ids::{PeerKey, RoundId};
+use crate::types::ids::{Epoch, PeerKey, RoundId};
 use crate::types::keys::Verifier;
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
@@ -164,6 +164,18 @@ impl AnchorLog {
             self.handovers.get(at)?.body.has_passed(seal)
         };
         self.newest().has_passed(seal).or_else(by_handover) == Some(true)
+    }
+
+    /// What the organiser signs to give `order`, whose state is that of `seal`. It names the past floors that the
+    /// newest anchor, a handover or that seal shows to lead to its floor.
+    pub(crate) fn draft(&self, charter: &Charter, order: Order, seal: &Seal) -> AnchorBody {
+        let trail_to = |(branch, epoch)| {
+            self.handovers.iter().chain([&self.newest]).rev().find_map(|anchor| anchor.body.trail_to(branch, epoch))
+        };
+        let floor = order.floor.rank;
+        let ancestors = seal.lineage.ends(seal.rank()).chain([(seal.floor.branch, seal.floor.epoch)]);
+        let shared = ancestors.filter_map(trail_to).map(|trail| trail.end()).max().filter(|_| floor == seal.rank());
+        self.newest().overruled_with(charter, order, trail_to((floor.branch, floor.epoch)), shared.unwrap_or(Epoch(0)))
     }
 
     /// Whether the anchors will soon forget a branch that no handover names.
