@@ -90,7 +90,18 @@ def test_a_cap_that_the_service_lifts_does_not_come_back(office, tmp_path):
         service.main(["install", words[0], "--max-monthly=none"])
         with pytest.raises(JobError, match="device"):
             train.main(words)
-    assert kept(office.first_folder)["max_monthly_bytes"] is None
+    assert office.first().status()["traffic"]["max_monthly_bytes"] is None
+
+
+def test_a_cap_that_is_lifted_outside_train_does_not_come_back(office, tmp_path):
+    init(office, tmp_path)
+    words = [f"--dir={office.first_folder}", "--yes", "--device=none", *ON_LOOPBACK]
+    with pytest.raises(JobError, match="device"):
+        train.main([*words, "--max-monthly=1GB"])
+    office.first(max_monthly_bytes=0).close()
+    with pytest.raises(JobError, match="device"):
+        train.main(words)
+    assert office.first().status()["traffic"]["max_monthly_bytes"] is None
 
 
 def test_a_paused_trainer_is_shown_truly_leaves_a_closed_run_and_does_not_wait_for_it_again(office, tmp_path):

@@ -35,7 +35,7 @@ class Preview:
     epoch_bytes: int
     monthly_bytes: int
     max_monthly_bytes: int | None
-    """The cap that the folder remembers."""
+    """The cap that the folder remembers, or 0 if that has been lifted."""
     is_closed: bool
 
 
@@ -61,7 +61,7 @@ def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, ca
     """Raises unless the volunteer agrees, or has before. Gives the monthly cap in bytes, which is 0 for none."""
     agreed_cap = _agreed_cap(preview)
     if cap is None:
-        cap = preview.max_monthly_bytes or agreed_cap
+        cap = agreed_cap if preview.max_monthly_bytes is None else preview.max_monthly_bytes
     if agreed_cap is None:
         if not (allowed_script == job.digest if isinstance(job, Script) else yes):
             _ask_to_join(job)

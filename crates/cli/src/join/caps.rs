@@ -57,7 +57,7 @@ pub struct Given {
 pub struct Limits {
     /// Over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
-    /// Sent and received together.
+    /// Sent and received together. 0 if it has been lifted, lest `swarmstep train` take it for lost and put it back.
     pub max_monthly_bytes: Option<u64>,
     /// For older checkpoints, if it is not the node's default.
     pub history_bytes: Option<u64>,
@@ -98,9 +98,10 @@ impl Given {
     /// These and the environment's switches, and for the rest what `folder` remembers.
     pub fn or_kept_in(self, folder: &Path) -> Result<Limits, CapsError> {
         let kept = Limits::kept_in(folder)?;
+        let monthly = self.max_monthly_bytes.filter(|&cap| cap > 0 || kept.max_monthly_bytes.is_some());
         Ok(Limits {
             max_upload_bytes_per_s: self.max_upload_bytes_per_s.map_or(kept.max_upload_bytes_per_s, NonZeroU64::new),
-            max_monthly_bytes: self.max_monthly_bytes.or(kept.max_monthly_bytes).filter(|&cap| cap > 0),
+            max_monthly_bytes: monthly.or(kept.max_monthly_bytes),
             history_bytes: self.history_bytes.or(kept.history_bytes),
             cache_bytes: self.cache_bytes.or(kept.cache_bytes),
             no_upnp: self.no_upnp || std::env::var_os("SWARMSTEP_UPNP").map_or(kept.no_upnp, |switch| switch != "1"),
@@ -137,10 +138,14 @@ impl Limits {
         json!(fields).to_string().into_bytes()
     }
 
+    fn monthly_cap(&self) -> Option<u64> {
+        self.max_monthly_bytes.filter(|&cap| cap > 0)
+    }
+
     /// Puts a node under these.
     pub fn apply_to(&self, config: &mut Config) {
         config.max_upload_bytes_per_s = self.max_upload_bytes_per_s;
-        config.max_monthly_bytes = self.max_monthly_bytes;
+        config.max_monthly_bytes = self.monthly_cap();
         config.history_bytes = self.history_bytes.unwrap_or(config.history_bytes);
         config.upnp = !self.no_upnp;
         if self.no_public_dht && Dht::is_public_allowed().is_none() {
@@ -188,7 +193,7 @@ impl fmt::Display for Limits {
             Some(cap) => write!(f, "uploads capped at {}/s", si(cap.get()))?,
             None => write!(f, "no cap on uploads (--max-upload)")?,
         }
-        match self.max_monthly_bytes {
+        match self.monthly_cap() {
             Some(cap) => write!(f, " and monthly data capped at {}", si(cap)),
             None => write!(f, " and no cap on monthly data (--max-monthly)"),
         }
