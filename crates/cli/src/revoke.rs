@@ -61,8 +61,9 @@ enum Problem {
     )]
     Unconfirmed,
     #[error(
-        "the swarm had this revocation already. If you have not delivered this very line before, the organiser's folder \
-         is out of date, and a later invitation may still get in: sign and deliver again, until this says Revoked"
+        "the swarm had this revocation already. That is as it should be if you have delivered this line before, or one \
+         that was signed after it. If not, the organiser's folder is out of date, and a later invitation may still get in: \
+         sign and deliver again, until this says Revoked"
     )]
     Old,
     #[error("a peer has taken the revocation, but none said whether it knows of later invitations: run this again")]

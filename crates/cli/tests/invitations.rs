@@ -388,6 +388,21 @@ fn a_folder_from_a_backup_revokes_the_invitations_that_were_given_since() {
 }
 
 #[test]
+fn advice_on_an_old_revocation_spares_a_renewed_invitation() {
+    let (home, _peer) = run();
+    let [leaked, _] = ["ada", "ben"].map(|name| printed(swarmstep(home.path(), &["invite", name])));
+    let lines = ["ada", "ben"].map(|name| printed(swarmstep(home.path(), &["revoke", name, "--offline"])));
+    let deliver = |line: &str| swarmstep(home.path(), &["revoke", "--deliver", line.trim()]);
+    printed(deliver(&lines[1]));
+    assert!(complaint(deliver(&lines[0])).contains("or one that was signed after it") && !is_welcome(&leaked));
+    let renewed = invite_while_offline(home.path(), "ada");
+    let advice = String::from_utf8(swarmstep(home.path(), &["volunteers"]).stderr).unwrap();
+    assert!(advice.contains("repeat the `invite` instead"), "{advice}");
+    printed(swarmstep(home.path(), &["invite", "ada"]));
+    assert!(is_welcome(&renewed));
+}
+
+#[test]
 #[should_panic(expected = "known issue HOLE 6")]
 fn an_invitation_of_which_neither_the_folder_nor_the_swarm_has_any_trace_is_revoked_too() {
     let (home, _peer) = run();

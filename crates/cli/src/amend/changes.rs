@@ -176,6 +176,11 @@ impl Changes {
                 added.push(amendment);
             }
         }
+        // A peer that has trained apart makes even an ended run skip to its epoch, where a pause would count over the end.
+        if let Some(Change::Halt(halt)) = self.halt().filter(|_| self.from.is_none() && run.speaks_3001()) {
+            let is_weaker = |it: Amendment| matches!(it.change, Change::Halt(other @ Some(_)) if other < halt);
+            added.extend(withdrawals(&run.with(&added), from, |it| it.from > from && is_weaker(it)));
+        }
         if added.iter().any(|it| it.change == Change::Shape(Shape::None)) {
             added = [held_values(run, soon.min(from), &added), added].concat();
         }

@@ -109,6 +109,26 @@ fn an_end_that_is_taken_back_lifts_no_earlier_halt() {
     assert!(Run::after(3001, &["--pause --from 10"]).refusal("--resume --from 20").contains("no pause or end"));
 }
 
+/// Why a run is halted after these commands, once it has skipped to the epoch of a peer that trained apart until its pause.
+fn halt_after_a_skip(commands: &[&str]) -> Option<Halt> {
+    let mut run = Run::after(3001, &[&["--pause --from 40"], commands].concat());
+    run.steps(20);
+    run.seal(39, run.closed);
+    run.course.halt()
+}
+
+#[test]
+fn a_pause_that_was_set_for_later_does_not_undo_an_end() {
+    assert_eq!(halt_after_a_skip(&["--end"]), Some(Halt::Ended));
+    assert_eq!(halt_after_a_skip(&["--end --from 30", "--end", "--close"]), Some(Halt::Closed));
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 692")]
+fn nor_one_that_was_set_for_an_epoch() {
+    assert_eq!(halt_after_a_skip(&["--end --from 10"]), Some(Halt::Ended), "known issue WRONG 692");
+}
+
 #[test]
 fn what_is_taken_back_or_was_never_named_undoes_no_later_change() {
     for commands in [

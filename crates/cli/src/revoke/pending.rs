@@ -84,7 +84,8 @@ pub fn warn_of_undelivered(whose: &BTreeSet<Name>) {
     if !whose.is_empty() {
         eprintln!(
             "A REVOCATION MAY NOT BE IN FORCE: no peer is known to have that of {}. Run `swarmstep revoke` again where a peer \
-             answers, unless you have carried it to one with --deliver.",
+             answers, unless you have carried it to one with --deliver. If you have invited that name since, repeat the \
+             `invite` instead: `revoke` would end the new invitation too.",
             names::some_of(whose)
         );
     }

@@ -152,6 +152,20 @@ fn a_run_whose_voters_have_gone_at_its_end_is_closed_without_them() {
 }
 
 #[test]
+fn a_copy_of_the_folder_closes_it_so_once_it_is_claimed() {
+    let (run, [mut first, ada, ben], trainer, _) = swarm("");
+    name_in_office(&run, &first);
+    run.succeed("amend --dir office --end --yes");
+    first.program.says("has ended");
+    drop((ada, ben, trainer));
+    shell(&run, "cp -r office copy");
+    run.attempt("amend --dir copy --close --yes").assert_refused("swarmstep claim");
+    run.succeed("claim --dir copy");
+    run.succeed("amend --dir copy --close --yes");
+    assert!(first.program.ends().success());
+}
+
+#[test]
 fn a_rollback_keeps_in_force_what_had_begun_and_delivers_nothing_that_was_only_signed() {
     let (run, helpers, trainer, steps) = swarm("");
     name_in_office(&run, &helpers[0]);
