@@ -46,6 +46,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 201](lost-201-offline-recovery-ends-the-chosen-history.md) | a recovery with the key offline ends the history that was chosen | fixed |
 | [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | fixed |
 | [LOST 550](lost-550-leaver-stores-nothing.md) | a holder with room for only one more state stores nothing as it leaves | fixed |
+| [LOST 690](lost-690-order-forgets-older-checkpoints.md) | after a rollback by seal, the holders deleted the checkpoints before it | fixed |
 
 ## Wrong answers
 
@@ -219,6 +220,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 647](wrong-647-overfit-batches-ignored.md) | Lightning's `overfit_batches` trained on all rows | fixed |
 | [WRONG 672](wrong-672-guide-rounds-an-export.md) | the guide's way of loading an export rounded the training away | fixed |
 | [WRONG 673](wrong-673-proportions-by-chance.md) | a wrongly weighed step counted if its counts had the proportions of the step before | fixed |
+| [WRONG 691](wrong-691-lifted-cap-comes-back.md) | `train` put back a monthly cap that `join` had lifted | fixed |
+| [WRONG 692](wrong-692-pause-undoes-an-end.md) | a pause that was set for later undoes a confirmed end | **narrowed** |
+| [WRONG 693](wrong-693-misleading-advice.md) | three messages gave a wrong reason, or harmful advice | fixed |
 
 ## Security holes
 
