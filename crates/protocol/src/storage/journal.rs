@@ -172,10 +172,19 @@ impl Checkpoints {
         self.journal.backlog().min().map(|since| cx.since(since)).filter(|&time| time <= limit)
     }
 
+    /// Whether `base` is in `tip`'s history. If the lineage has forgotten its branch, an update since shows that.
+    fn is_base_of(&self, base: &Seal, tip: &Seal) -> bool {
+        std::iter::once(base).chain(self.journal.after(base)).any(|seal| tip.has_behind_it(seal.rank()))
+    }
+
     /// How much of `tip`'s history the disk could bring back after a blackout.
     pub fn synced(&self, tip: &Seal) -> Option<Rank> {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
-        let base = &self.stored.values().rfind(|it| it.condition == Condition::Verified && is_ours(&it.seal))?.seal;
+        let base = &self
+            .stored
+            .values()
+            .rfind(|it| it.condition == Condition::Verified && self.is_base_of(&it.seal, tip))?
+            .seal;
         let end = self.journal.sound_after(base).filter(|seal| is_ours(seal)).last().unwrap_or(base);
         Some(end.rank())
     }
@@ -184,7 +193,7 @@ impl Checkpoints {
     /// since epochs may have been backed on its word in an earlier life. Those before the newest that is verified do not.
     pub(super) fn bases_beyond(&self, floor: Rank, tip: &Seal) -> Vec<Rank> {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
-        let ours = || self.stored.iter().filter(|(_, it)| is_ours(&it.seal));
+        let ours = || self.stored.iter().filter(|(_, it)| self.is_base_of(&it.seal, tip));
         let verified = ours().rfind(|(_, it)| it.condition == Condition::Verified).map(|(rank, _)| rank);
         let end = |base| self.journal.after(base).filter(|seal| is_ours(seal)).last().unwrap_or(base).rank();
         let bases = ours().filter(|(rank, it)| Some(*rank) >= verified && end(&it.seal) > floor);
@@ -275,7 +284,8 @@ impl Checkpoints {
         if self.journal.kept_under.is_none_or(|anchor| anchor == cx.anchors.id()) || !has_fresh_head(cx, tip) {
             return;
         }
-        let base = self.journal.base.filter(|&base| tip.has_behind_it(base)).and_then(|base| self.stored.get(&base));
+        let base =
+            self.journal.base.and_then(|base| self.stored.get(&base)).filter(|it| self.is_base_of(&it.seal, tip));
         if let Some(base) = base.filter(|base| base.condition == Condition::Verified) {
             let (seal, checkpoint) = (base.seal.clone(), base.checkpoint);
             // The base is mostly older than the head, and would rule nothing out.

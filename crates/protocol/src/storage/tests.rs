@@ -309,6 +309,20 @@ fn a_former_holder_keeps_its_journal_until_the_floor_has_passed_it() {
 }
 
 #[test]
+fn a_journal_counts_and_its_base_stays_after_more_view_changes_than_a_lineage_remembers() {
+    let next = |tip: &Seal| {
+        let body = closing(tip, 1, &chunks(-1.0));
+        Some(sealed(Body { lineage: body.lineage.trimmed_to(tip.rank()), ..body }))
+    };
+    let seals = Vec::from_iter(std::iter::successors(history(10).pop(), next).take(20));
+    let (base, tip, mut checkpoints) = (&seals[0], &seals[19], holding([&seals[0]], 0));
+    assert!(!tip.has_behind_it(base.rank()));
+    checkpoints.journal = Journal::written(seals[1..].iter().cloned());
+    let bases = checkpoints.bases_beyond(Seal::genesis(&CHARTER).rank(), tip);
+    assert_eq!((checkpoints.synced(tip), bases), (Some(tip.rank()), vec![base.rank()]));
+}
+
+#[test]
 fn a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floor() {
     let seals = history(30);
     for (is_read, holds) in [(true, false), (false, false), (true, true)] {
