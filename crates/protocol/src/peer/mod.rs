@@ -481,6 +481,9 @@ impl Peer {
     }
 
     fn train(&mut self) {
+        if let Some(held) = self.replica.position() {
+            self.training.count_lost(&self.cx, held);
+        }
         let Some(round) = self.round.as_ref().filter(|round| round.seat.is_some() && self.life == Life::Running) else {
             return;
         };

@@ -73,6 +73,7 @@ impl Rig {
     /// Gives the number of batches that it has dropped.
     fn follow(&mut self) -> u64 {
         self.training.follow(&mut self.cx, &self.chain);
+        self.training.count_lost(&self.cx, self.chain.tip());
         self.training.batches_dropped.total()
     }
 }
@@ -118,6 +119,22 @@ fn batches_that_were_sealed_on_an_abandoned_branch_are_dropped() {
         rig.seal(2, false);
         assert_eq!(rig.follow(), 1);
     }
+}
+
+#[test]
+fn sealed_batches_are_not_dropped_for_a_branch_whose_state_never_comes_nor_while_the_state_lags() {
+    let (mut rig, genesis) = (with_one_offer(), Seal::genesis(&CHARTER));
+    rig.seal(1, true);
+    rig.training.follow(&mut rig.cx, &rig.chain);
+    rig.training.count_lost(&rig.cx, &genesis);
+    let own = rig.chain.tip().clone();
+    assert_eq!(rig.follow(), 0);
+    rig.chain.go_back_to(&genesis);
+    (0..2).for_each(|_| rig.seal(2, false));
+    rig.training.follow(&mut rig.cx, &rig.chain);
+    rig.training.count_lost(&rig.cx, &own);
+    rig.chain.go_back_to(&own);
+    assert_eq!(rig.follow(), 0);
 }
 
 #[test]

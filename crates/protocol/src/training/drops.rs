@@ -107,7 +107,7 @@ pub(crate) struct Unsealed {
     closing: Epoch,
     /// The seals that are not yet final, with how many of its batches each has.
     sealed: Vec<(Rank, usize)>,
-    /// The tip on whose history those are.
+    /// The last seal whose state was held.
     sealed_on: Option<(Rank, Lineage)>,
 }
 
@@ -180,11 +180,19 @@ impl Unsealed {
             (counted..batches.len()).for_each(|_| drops.count(DropReason::MissedEpoch));
             self.sealed.extend(seal.filter(|_| counted > 0).map(|seal| (seal.rank(), counted)));
         }
-        self.count_abandoned(chain.tip(), drops);
+    }
+
+    /// Counts the batches that were sealed, and that the state which is `held` lacks. The chain's tip would not do, since
+    /// one whose state never comes is given up.
+    pub fn count_lost(&mut self, anchor: &AnchorBody, held: &Seal, drops: &mut Drops) {
+        if self.sealed_on.as_ref().is_none_or(|(last, _)| *last != held.rank()) {
+            self.count_long_abandoned(anchor, held, drops);
+            self.count_abandoned(held, drops);
+        }
     }
 
     /// As [`count_abandoned`](Self::count_abandoned), for a parting so long ago that only the anchor remembers it.
-    pub fn count_long_abandoned(&mut self, anchor: &AnchorBody, tip: &Seal, drops: &mut Drops) {
+    fn count_long_abandoned(&mut self, anchor: &AnchorBody, tip: &Seal, drops: &mut Drops) {
         if let Some((old, lineage)) = self.sealed_on.replace((tip.rank(), tip.lineage.clone()))
             && old.rollback == tip.rank().rollback
             && let Some(kept) = anchor.kept_after_long_parting(old, &lineage, tip)
@@ -197,8 +205,11 @@ impl Unsealed {
     /// Counts the batches that were sealed on a branch which it has left, unless the organiser has undone that.
     fn count_abandoned(&mut self, tip: &Seal, drops: &mut Drops) {
         self.sealed.retain(|&(seal, batches)| {
-            let is_left =
-                seal.closed > tip.closed || tip.lineage.branch_of(seal.closed).is_some_and(|it| it != seal.branch);
+            let is_left = match seal.closed > tip.closed {
+                // Or else the state has yet to get there.
+                true => seal.epoch <= tip.epoch,
+                false => tip.lineage.branch_of(seal.closed).is_some_and(|it| it != seal.branch),
+            };
             if is_left && seal.rollback == tip.rank().rollback {
                 (0..batches).for_each(|_| drops.count(DropReason::MissedEpoch));
             }

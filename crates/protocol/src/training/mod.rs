@@ -254,8 +254,12 @@ impl Training {
     /// Counts the batches that the chain shows to be in no epoch.
     pub fn settle(&mut self, cx: &Context, chain: &Chain) {
         let aside = self.aside.as_ref().map(|(_, sum)| sum);
-        self.unsealed.count_long_abandoned(cx.anchors.newest(), chain.tip(), &mut self.batches_dropped);
         self.unsealed.settle(chain, cx.me.id.key, aside, &mut self.batches_dropped);
+    }
+
+    /// Counts the batches whose epochs the state that is `held` has left behind on another branch.
+    pub fn count_lost(&mut self, cx: &Context, held: &Seal) {
+        self.unsealed.count_lost(cx.anchors.newest(), held, &mut self.batches_dropped);
     }
 
     fn gather(&mut self, cx: &mut Context, accumulator: AccumulatorId, sum: Contribution) -> (JobId, Contribution) {
