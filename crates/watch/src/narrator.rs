@@ -171,7 +171,7 @@ pub(crate) fn headline(status: &Status) -> String {
     let mut parts = vec![status.epoch.map_or("no epoch yet".into(), |epoch| format!("epoch {epoch}"))];
     if status.epoch.is_some() {
         let backing = || status.backed_epoch.map_or("not backed".into(), |epoch| format!("backed to {epoch}"));
-        parts.extend((!status.backed && status.phase != Phase::Stopped).then(backing));
+        parts.extend((!status.backed).then(backing));
         parts.push(status.saved.map_or("none saved".into(), |saved| format!("saved {saved}")));
     }
     parts.extend(status.waiting.is_some().then(|| "waiting".into()));
@@ -244,6 +244,7 @@ mod tests {
         let status = Status { epoch: Some(12), saved: Some(10), ..Status::default() };
         assert!(headline(&status).starts_with("epoch 12, not backed, saved 10,"));
         assert!(headline(&Status { backed_epoch: Some(11), ..status.clone() }).starts_with("epoch 12, backed to 11,"));
+        assert!(headline(&Status { phase: Phase::Stopped, ..status.clone() }).starts_with("epoch 12, not backed,"));
         assert!(headline(&Status { backed: true, saved: None, ..status }).starts_with("epoch 12, none saved,"));
     }
 
