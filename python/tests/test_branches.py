@@ -212,6 +212,21 @@ def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(offic
     assert first.saved == target
 
 
+def test_so_is_one_that_the_anchors_no_longer_named(office):
+    office.init(1, checkpoint_every=2)
+    first, told = office.first(), set()
+    others = [office.join(name, first.address) for name in ("ann", "ben")]
+    wait_until(lambda: first.status()["peers_online"] == 3)
+    train(first, lambda: told.add(first.saved) or len(told) > 8)
+    others[1].close()
+    target = max(told - {None} - {checkpoint["epoch"] for checkpoint in first.status()["checkpoints"]})
+    seal = next(seal.hash for seal in first.seals() if seal.epoch == target)
+    command("rollback", "--seal", seal[:16], "--dir", office.dir, "--peer", first.address, "--yes", "--force")
+    wait_until(lambda: first.status()["epochs_discarded"])
+    first.skip()
+    assert (first.saved, first.status()["saved"]) == (target, target)
+
+
 def test_the_status_calls_the_checkpoint_that_a_rollback_goes_back_to_saved_also_after_a_restart(office):
     first, target = roll_back_with_two_peers(office)
     assert first.status()["saved"] == target

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, Epoch, PeerKey, Samples, Seal, SealError};
+use swarmstep_protocol::{AnchorBody, Charter, Epoch, PeerKey, Samples, Seal, SealError};
 use swarmstep_tensor::Hash;
 use swarmstep_trust::Name;
 
@@ -111,16 +111,18 @@ impl Audit {
         let genesis = Seal::genesis(&charter);
         let (logged, torn_bytes) = read_seals(folder)?;
         let mut seals = HashMap::from([(genesis.hash(), genesis.clone())]);
-        let mut tip = genesis;
+        let mut tip = genesis.clone();
         for (number, record) in (1..).zip(logged) {
             let unchecked = record.map_err(|error| match error {
                 FolderError::Damaged(_) => AuditError::Damaged(number),
                 other => other.into(),
             })?;
             let seal = signed.check(unchecked, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
-            seals.insert(seal.hash(), seal.clone());
+            let was_logged = seals.insert(seal.hash(), seal.clone()).is_some();
             // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
-            if !tip.descends_from(seal.rank()) {
+            // That state may be of a lost branch, or older than both the log and the tip's lineage.
+            let is_replayed = seal.epoch < tip.epoch && (was_logged || !tip.lineage.reaches_back_to(seal.epoch));
+            if !is_replayed && !tip.descends_from(seal.rank()) {
                 tip = seal;
             }
         }
@@ -137,10 +139,16 @@ impl Audit {
         let order = anchors.iter().rfind(|it| it.is_order());
         let era = votes.as_ref().and_then(|file| file.newest()).map_or(0, |newest| newest.body.id.era);
         (era <= order.as_ref().map_or(0, |it| it.id.era)).then_some(()).ok_or(AuditError::LacksOrder)?;
-        let undone = order.filter(|it| it.rollback > tip.eras.rollback && tip.has_behind_it(it.floor.rank));
-        let is_left = |seal: &&Seal| undone.as_ref().is_some_and(|it| seal.epoch <= it.floor.rank.epoch);
-        let tip = newest_first.iter().copied().filter(is_left).find(|it| tip.has_behind_it(it.rank())).unwrap_or(&tip);
-        let (entries, gaps) = place(tip, &newest_first, &seals, &Floors::new(&newest_first, &anchors))?;
+        let floors = Floors::new(&newest_first, &anchors);
+        let (mut entries, mut gaps) = place(&tip, &newest_first, &seals, &floors)?;
+        let undoes =
+            |it: &AnchorBody| it.is_order() && (it.floor.rank.rollback..it.rollback).contains(&tip.eras.rollback);
+        if let Some(order) = anchors.iter().rfind(|it| undoes(it)) {
+            let last =
+                entries.iter().rfind(|it| it.standing == Standing::Kept && it.seal.epoch <= order.floor.rank.epoch);
+            let tip = seals.get(&order.floor.rank.seal).or(last.map(|it| &it.seal)).unwrap_or(&genesis);
+            (entries, gaps) = place(tip, &newest_first, &seals, &floors)?;
+        }
         Ok(Self { charter, entries, gaps, torn_bytes, names: names_in(folder) })
     }
 

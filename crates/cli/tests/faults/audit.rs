@@ -11,8 +11,8 @@ use swarmstep_node::Ed25519Verifier;
 use swarmstep_node::audit::{Audit, Entry as AuditEntry, Standing};
 use swarmstep_node::disk::{SEALS_FILE, read_seals, read_signed_charter};
 use swarmstep_protocol::{Ballot, Body, Lineage, UncheckedProposal, UncheckedSeal};
-use swarmstep_tensor::Hash;
 
+use crate::forged_logs::{forge, sign_alone};
 use crate::play;
 use crate::run::Run;
 
@@ -88,16 +88,6 @@ pub fn assert_a_restart_brings_back_no_lost_branch(run: &Run) {
     assert!(tried > 0, "no peer has logged both sides of a fork");
 }
 
-/// A log as a forger would write it, with sound lengths and checksums.
-fn forge(seals: &[UncheckedSeal]) -> Vec<u8> {
-    let record = |seal: &UncheckedSeal| {
-        let bytes = postcard::to_stdvec(seal).unwrap();
-        let len = (size_of::<Hash>() + bytes.len()) as u32;
-        [&len.to_le_bytes()[..], &(!len).to_le_bytes(), &Hash::of(&bytes).0, &bytes].concat()
-    };
-    seals.iter().flat_map(record).collect()
-}
-
 #[test]
 fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
     let run = play::real("untroubled");
@@ -151,9 +141,12 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
         let mut body = Body { floor, ..Body::clone(&fifth) };
         body.lineage = (0..40).fold(Lineage::default(), |lineage, _| lineage.fork(fifth.round, fourth.rank()));
         body.eras.order = order;
-        fs::write(&path, forge(&[&seals[..2], &[sign_alone(body)]].concat())).unwrap();
-        let standings = Vec::from_iter(Audit::of(&folder).unwrap().entries.iter().map(|entry| entry.standing));
-        assert_eq!(standings, [standing, standing, Standing::Kept]);
+        // A restart from a state of before the gap changes nothing.
+        for restart in [&[], &seals[..1]] {
+            fs::write(&path, forge(&[&seals[..2], &[sign_alone(body.clone())], restart].concat())).unwrap();
+            let standings = Vec::from_iter(Audit::of(&folder).unwrap().entries.iter().map(|entry| entry.standing));
+            assert_eq!(standings, [standing, standing, Standing::Kept]);
+        }
     }
 
     // It neither repairs a torn log, as a peer would, nor minds that a peer holds the folder.
@@ -164,15 +157,6 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
     let found = audit_json(&folder);
     assert_eq!((found["seals"].as_array().unwrap().len(), &found["torn_bytes"]), (3, &json!(50)));
     assert_eq!(fs::read(&path).unwrap(), torn);
-}
-
-fn sign_alone(mut body: Body) -> UncheckedSeal {
-    let forger = libp2p::identity::ed25519::Keypair::generate();
-    body.deciders.truncate(1);
-    body.deciders[0].key.0 = forger.public().to_bytes();
-    let (proposal, mut vote) = (UncheckedProposal::new(body), swarmstep_protocol::Signature::default());
-    vote.0.as_flattened_mut().copy_from_slice(&forger.sign(&Ballot(0).digest(proposal.hash()).0));
-    UncheckedSeal { proposal, ballot: Ballot(0), votes: [Some(vote)].into() }
 }
 
 #[test]

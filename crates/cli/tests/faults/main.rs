@@ -22,6 +22,7 @@ macro_rules! played_both_ways {
 mod absences;
 mod audit;
 mod disks;
+mod forged_logs;
 mod partitions;
 mod play;
 mod rounds;

@@ -12,10 +12,11 @@ use swarmstep_node::office::{Office, Risk};
 use swarmstep_node::rendezvous::Dht;
 use swarmstep_node::trust::{Organiser, Request, Subject};
 use swarmstep_node::visit::Visit;
-use swarmstep_protocol::{Anchor, AnchorBody, Delivery, Epoch, PastFloor, Wish};
+use swarmstep_protocol::{Anchor, AnchorBody, Body, Delivery, Epoch, Lineage, PastFloor, Wish};
 
 use crate::backups::shell;
 use crate::export::swarm;
+use crate::forged_logs::{forge, sign_alone};
 use crate::program::{PATIENCE, Program, eventually};
 use crate::run::{Helper, Outcome, Run};
 use crate::trainer::Training;
@@ -412,6 +413,15 @@ fn an_audit_counts_no_epoch_that_a_rollback_has_undone_though_nothing_was_sealed
     fs::write(run.path("ada/seals.log"), seals).unwrap();
     let audit = Audit::of(&run.path("ada")).unwrap();
     assert_eq!(audit.kept().last().unwrap().seal.rank(), target);
+
+    // The same if the undone epochs had more view changes than a lineage remembers.
+    let last = &audit.entries.last().unwrap().seal;
+    let mut late = Body { floor: last.rank(), parent: Default::default(), ..Body::clone(last) };
+    late.lineage = (0..40).fold(Lineage::default(), |lineage, _| lineage.fork(last.round, last.rank()));
+    (late.epoch.0, late.update, late.bases) = (last.epoch.0 + 50, None, [last.state_root()].into());
+    let seals = audit.entries.iter().map(|entry| entry.seal.unchecked()).chain([sign_alone(late)]);
+    fs::write(run.path("ada/seals.log"), forge(&Vec::from_iter(seals))).unwrap();
+    assert_eq!(Audit::of(&run.path("ada")).unwrap().kept().last().unwrap().seal.rank(), target);
 }
 
 #[test]

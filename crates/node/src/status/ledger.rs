@@ -39,6 +39,9 @@ pub(crate) struct Ledger {
     me: PeerKey,
     /// The last seal that was entered.
     newest: (Rank, Lineage),
+    /// Whether that was in this life.
+    #[serde(skip)]
+    has_moved: bool,
     recent: VecDeque<Entry>,
     /// Every `stride`th of the epochs that have left `recent`.
     older: Vec<EpochRecord>,
@@ -83,6 +86,7 @@ impl Ledger {
             run,
             me,
             newest: Default::default(),
+            has_moved: false,
             recent: VecDeque::new(),
             older: Vec::new(),
             stride: 1,
@@ -140,9 +144,14 @@ impl Ledger {
     }
 
     /// The newest saved checkpoint that the organiser's orders have kept. The log knows of none if they undid its last.
-    pub(super) fn saved_despite_orders(&self, anchor: &AnchorBody) -> Option<Checkpoint> {
-        let mut known = self.checkpoints.iter().map(|&(saved, _)| saved);
-        known.rfind(|saved| anchor.id.era > 0 && anchor.has_passed(saved.rank) == Some(true))
+    /// The ledger has only a few, so it also goes by all that were `seen` in this life.
+    pub(super) fn saved_despite_orders(
+        &self,
+        anchor: &AnchorBody,
+        seen: impl Iterator<Item = Checkpoint>,
+    ) -> Option<Checkpoint> {
+        let known = self.checkpoints.iter().map(|&(saved, _)| saved).chain(seen);
+        known.filter(|saved| anchor.id.era > 0 && anchor.has_passed(saved.rank) == Some(true)).max()
     }
 
     pub(super) fn holders(&self) -> Option<u32> {
@@ -190,9 +199,12 @@ impl Ledger {
         lineage: &Lineage,
         update: Option<(EpochRecord, BTreeMap<PeerKey, u64>)>,
     ) -> bool {
-        if self.newest.1.includes(self.newest.0, rank) {
+        // A peer starts from a stored state of any age and branch. It announces nothing until it is as far as it was.
+        let is_replayed = !self.has_moved && rank.epoch < self.newest.0.epoch;
+        if is_replayed || self.newest.1.includes(self.newest.0, rank) {
             return false;
         }
+        self.has_moved = true;
         self.take_back(rank, lineage, u64::MAX);
         self.newest = (rank, lineage.clone());
         let Some((record, shares)) = update else { return true };

@@ -43,6 +43,25 @@ fn epochs_that_are_replayed_after_a_restart_count_once_and_missed_ones_show_as_a
 }
 
 #[test]
+fn a_restart_from_a_state_of_a_forgotten_or_a_lost_branch_takes_nothing_back() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, 1..=3, ME);
+    let mut lineage = trunk.clone();
+    for epoch in 4..=30 {
+        // As trimmed to a head, it has only the newest sixteen.
+        let (start, first) = if epoch < 19 { (trunk.clone(), 4) } else { (Lineage::default(), epoch - 15) };
+        lineage = (first..=epoch).fold(start, |it, at| fork(&it, at as u8, at - 1));
+        enter(&mut ledger, &lineage, [epoch], ME);
+    }
+    for stored in [fork(&trunk, 99, 1), trunk] {
+        let mut ledger: Ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
+        enter(&mut ledger, &stored, 2..=3, ME);
+        enter(&mut ledger, &lineage, [31], ME);
+        assert_eq!((ledger.status().samples_counted, ledger.status().epochs_seen), (310, 31));
+    }
+}
+
+#[test]
 fn the_samples_of_a_discarded_branch_are_taken_back() {
     let (mut ledger, trunk) = begin();
     enter(&mut ledger, &trunk, 1..=3, ME);

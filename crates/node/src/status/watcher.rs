@@ -261,7 +261,10 @@ impl Watcher {
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
         let anchor = peer.anchors().newest();
         self.board.backing().follow(anchor);
-        let saved = snapshot.assurance.saved.or_else(|| self.ledger.saved_despite_orders(anchor));
+        let saved = snapshot
+            .assurance
+            .saved
+            .or_else(|| self.ledger.saved_despite_orders(anchor, self.board.backing().all_saved()));
         self.board.backing().look(Moment::now(), swarmstep_protocol::Assurance { saved, ..snapshot.assurance });
         self.look_back(peer, snapshot);
         if self.ledger.saved() != saved {
