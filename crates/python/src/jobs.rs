@@ -99,6 +99,12 @@ pub fn is_cap_reached(folder: PathBuf, cap_bytes: u64) -> bool {
     MonthlyCap::is_reached(&folder, cap_bytes)
 }
 
+/// Makes the name of a new file or folder outlast a power cut.
+#[pyfunction]
+pub fn sync_name(path: PathBuf) -> PyResult<()> {
+    Ok(disk::sync_name(&path)?)
+}
+
 /// Replaces a small file, so that a crash leaves the old one or the new.
 #[pyfunction]
 pub fn replace_file(path: PathBuf, text: &str) -> PyResult<()> {

@@ -71,7 +71,9 @@ mod _core {
     #[pymodule_export]
     use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
-    use crate::jobs::{default_folder, is_cap_reached, keep_limits, parse_cap, preview, replace_file, status_of};
+    use crate::jobs::{
+        default_folder, is_cap_reached, keep_limits, parse_cap, preview, replace_file, status_of, sync_name,
+    };
     #[pymodule_export]
     use crate::node::PyNode;
     #[pymodule_export]

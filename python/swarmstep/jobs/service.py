@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 from ..errors import JobError
-from . import train
+from . import synced, train
 from .pauses import trainers_folder
 from .sources import is_url
 from .terminal import say
@@ -59,12 +59,11 @@ def main(words: list[str]) -> None:
     places = [trains.held_out, *(Path(it) for it in trains.shards or [] if not is_url(it))]
     if any(it and not it.is_absolute() for it in places):
         settings += f"WorkingDirectory={os.getcwd().replace('%', '%%')}\n"
-    path.parent.mkdir(parents=True, exist_ok=True)
+    synced.make_folder(path.parent)
     # A proxy's address may have a password.
     path.touch(0o600)
-    path.write_text(
-        _UNIT.format(settings=settings, command=" ".join(map(_quoted, command)).replace("$", "$$")), "utf-8"
-    )
+    unit = _UNIT.format(settings=settings, command=" ".join(map(_quoted, command)).replace("$", "$$"))
+    synced.write(path, unit.encode())
     say(f"Wrote {path}. Stop `swarmstep train` if it is running. Then, to start it now and at each boot:")
     say(f"  systemctl --user enable --now {given.name} && loginctl enable-linger")
 

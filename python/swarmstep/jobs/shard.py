@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import JobError
-from . import corpus, options, texts, tokenizing
+from . import corpus, options, synced, texts, tokenizing
 from .description import INDEX_FILE, Index, shard_name, token_bytes
 from .terminal import say, size
 from .tokenizing import Tokenizer
@@ -39,7 +39,7 @@ def main(words: list[str]) -> None:
         raise JobError(f"{given.out} is not empty, and a run may need what is in it: give --out a new folder")
 
     files, tokenizer = corpus.files(given.text), tokenizing.named(given.tokenizer)
-    given.out.mkdir(parents=True, exist_ok=True)
+    synced.make_folder(given.out)
     with tempfile.TemporaryFile(dir=given.out) as scratch:
         tokens, largest = _tokenize(_read(files, given.encoding), tokenizer, scratch)
         tokenizer.finish()
@@ -51,7 +51,7 @@ def main(words: list[str]) -> None:
         vocabulary = tokenizer.vocabulary(largest)
         index = Index(given.tokenizer, largest, given.length, len(rows), per_shard, hashes, vocabulary=vocabulary)
     # Last, so that a folder with an index is whole.
-    (given.out / INDEX_FILE).write_text(json.dumps(asdict(index), indent=1) + "\n")
+    synced.write(given.out / INDEX_FILE, json.dumps(asdict(index), indent=1).encode() + b"\n")
     total = size(index.rows * index.row_bytes)
     say(f"Wrote {index.rows:,} rows of {given.length} tokens to {given.out}: {len(hashes):,} shards, {total} in all.")
     say("Name the folder as `shards` under [job], copy it to a web server, and give its URL there in `sources`.")
@@ -98,5 +98,5 @@ def _write_shards(rows: NDArray[np.uint32], per_shard: int, width: int, folder: 
     for start in range(0, len(rows), per_shard):
         data = rows[order[start : start + per_shard]].astype(f"<u{width}").tobytes()
         digest = hashlib.sha256(data).hexdigest()
-        (folder / shard_name(digest)).write_bytes(data)
+        synced.write(folder / shard_name(digest), data)
         yield digest

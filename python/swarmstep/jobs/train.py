@@ -13,7 +13,7 @@ from pathlib import Path
 
 from .. import _core
 from ..errors import JobError, MonthlyCapError
-from . import cache, consent, description, extras, options, pauses
+from . import cache, consent, description, extras, options, pauses, synced
 from .consent import Preview
 from .description import LanguageModel, Script
 from .terminal import say
@@ -95,7 +95,7 @@ def main(words: list[str]) -> None:
         raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
     consent.describe(preview, job)
     cap = consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly)
-    Path(preview.folder).mkdir(mode=0o700, parents=True, exist_ok=True)
+    synced.make_folder(Path(preview.folder), 0o700)
     are_kept, cache_bytes = _core.keep_limits(
         given.invitation, preview.folder, given.max_upload, cap, given.history, given.cache, given.no_upnp
     )

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
+use swarmstep_node::disk::create_synced_folder;
 use swarmstep_node::trust::Place;
 use swarmstep_node::visit::{FetchError, Next};
 use swarmstep_node::{JoinError, StartError};
@@ -33,7 +34,7 @@ struct Seen {
 
 impl Command {
     pub(super) fn follow(&self) -> Result<ExitCode, Failure> {
-        std::fs::create_dir_all(&self.file).map_err(|cause| Problem::NoFolder(self.file.clone(), cause))?;
+        create_synced_folder(&self.file).map_err(|cause| Problem::NoFolder(self.file.clone(), cause))?;
         let mut seen = Seen::default();
         loop {
             match self.export_next(&mut seen).map_err(|failure| failure.downcast::<FetchError>()) {

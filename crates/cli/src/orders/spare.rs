@@ -1,9 +1,10 @@
 //! Where a forced order keeps its own copy of a state that too few peers have.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use clap::Args;
+use swarmstep_node::disk::create_synced_folder;
 use swarmstep_node::office::FIRST_PEER_FOLDER;
 use swarmstep_node::visit::Visit;
 use swarmstep_protocol::Draft;
@@ -37,7 +38,7 @@ impl Spare {
     pub fn check(&self, dir: &Path) -> Result<(), Problem> {
         let Some(folder) = &self.folder else { return Ok(()) };
         let open = || {
-            fs::create_dir_all(folder)?;
+            create_synced_folder(folder)?;
             tempfile::tempfile_in(folder)?;
             folder.canonicalize()
         };

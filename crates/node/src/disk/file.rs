@@ -81,9 +81,14 @@ fn replace_with<E: From<io::Error>>(
 }
 
 /// Makes a folder and those above it if they are missing, durably.
-pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
+pub fn create_synced_folder(path: &Path) -> io::Result<()> {
     let missing: Vec<_> = path.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.is_dir()).collect();
-    fs::create_dir_all(path).and_then(|()| missing.into_iter().try_for_each(sync_name)).map_err(FolderError::at(path))
+    fs::create_dir_all(path).and_then(|()| missing.into_iter().try_for_each(sync_name))
+}
+
+/// The same, with an error that names it.
+pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
+    create_synced_folder(path).map_err(FolderError::at(path))
 }
 
 /// Makes a folder again that has been removed. Those above it are not made: their disk may only be unplugged.

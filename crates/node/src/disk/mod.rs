@@ -61,7 +61,7 @@ pub use closing::is_run_closed;
 pub(crate) use deletions::Deletions;
 pub(crate) use dossier::Dossier;
 pub use error::FolderError;
-pub use file::{UNFINISHED, sync_name, write_secret};
+pub use file::{UNFINISHED, create_synced_folder, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation, refuse_anothers};
