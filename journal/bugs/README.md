@@ -47,6 +47,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | fixed |
 | [LOST 550](lost-550-leaver-stores-nothing.md) | a holder with room for only one more state stores nothing as it leaves | fixed |
 | [LOST 690](lost-690-order-forgets-older-checkpoints.md) | after a rollback by seal, the holders deleted the checkpoints before it | fixed |
+| [LOST 722](lost-722-new-folders-are-not-synced.md) | a power cut could take the folders that five commands make | fixed |
 
 ## Wrong answers
 
@@ -223,6 +224,11 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 691](wrong-691-lifted-cap-comes-back.md) | `train` put back a monthly cap that `join` had lifted | fixed |
 | [WRONG 692](wrong-692-pause-undoes-an-end.md) | a pause that was set for later undoes a confirmed end | **narrowed** |
 | [WRONG 693](wrong-693-misleading-advice.md) | three messages gave a wrong reason, or harmful advice | fixed |
+| [WRONG 720](wrong-720-restart-wipes-counts.md) | a restart took sound epochs out of a volunteer's counts, and out of `audit` and `credit` | fixed |
+| [WRONG 721](wrong-721-audit-misses-a-long-rollback.md) | `audit` and `credit` counted the epochs that a long rollback had undone | fixed |
+| [WRONG 723](wrong-723-last-line-calls-an-epoch-backed.md) | a peer's last line called an unbacked epoch backed | fixed |
+| [WRONG 724](wrong-724-batches-dropped-for-an-unreached-branch.md) | `batches_dropped` counted batches that are in the peer's history | fixed |
+| [WRONG 725](wrong-725-saved-below-a-rollbacks-target.md) | `saved` fell below the checkpoint that a rollback went to | fixed |
 
 ## Security holes
 
@@ -359,6 +365,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 645](hang-645-one-rank-draws-alone.md) | a job hung if one rank alone looked at a training batch | fixed |
 | [HANG 646](hang-646-rank-hangs-as-python-ends.md) | after SIGTERM to `torchrun`, rank 0 often never exited | fixed |
 | [HANG 670](hang-670-fitful-trainers-skip-epochs.md) | trainers of an uneven pace stalled for 40 s, and the epoch was skipped | fixed |
+| [HANG 726](hang-726-journals-base-is-forgotten.md) | a journal no longer counted after sixteen view changes | fixed |
 
 ## Other broken promises
 
