@@ -22,7 +22,7 @@ def unsynced(home: Path, *words: object) -> set[Path]:
     for call in trace.read_text().splitlines():
         if made := re.search(r'mkdir\w*\(.*"(.*)"', call):
             names.add(home.resolve() / made[1])
-        elif synced := re.search(r"sync\(\d+<(.*)>", call):
+        elif synced := re.search(r"sync\(\d+<(.*?)>", call):
             names = {name for name in names if name.parent != Path(synced[1])}
             files.discard(Path(synced[1]))
     return names & {new, new.parent} | files
