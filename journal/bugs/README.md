@@ -229,6 +229,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 723](wrong-723-last-line-calls-an-epoch-backed.md) | a peer's last line called an unbacked epoch backed | fixed |
 | [WRONG 724](wrong-724-batches-dropped-for-an-unreached-branch.md) | `batches_dropped` counted batches that are in the peer's history | fixed |
 | [WRONG 725](wrong-725-saved-below-a-rollbacks-target.md) | `saved` fell below the checkpoint that a rollback went to | fixed |
+| [WRONG 704](wrong-704-all-ranks-count-in-other-spellings.md) | all ranks' count still weighed on each, unless the factor came last | **narrowed** |
+| [WRONG 705](wrong-705-short-steps-loss-too-high.md) | a short step's loss was scaled up though it was the mean | fixed |
 
 ## Security holes
 
@@ -430,6 +432,11 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | **open** |
 | [LATE 671](late-671-batches-beyond-the-target.md) | a trainer that had done the whole epoch was handed more batches, which were dropped | fixed |
 | [LATE 573](late-573-first-burst.md) | a first burst is taken for the uplink's speed, so nobody punches holes | **narrowed** |
+| [LATE 700](late-700-any-single-number-is-a-count.md) | a factor of one element was taken for a count | fixed |
+| [LATE 701](late-701-compiled-selection-fails.md) | a compiled loss with selected weights failed to compile | fixed |
+| [LATE 702](late-702-slow-rank-taken-for-a-deadlock.md) | a slow rank that had sent more than another was taken for a deadlock | fixed |
+| [LATE 703](late-703-factor-equals-the-ranks.md) | a loss was refused if a factor in it equalled the number of ranks | fixed |
+| [LATE 706](late-706-look-taken-for-clipping.md) | a look at one layer's gradient was taken for clipping | fixed |
 
 ## The checks themselves
 

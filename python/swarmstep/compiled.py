@@ -14,6 +14,7 @@ from typing import Any, cast
 import torch
 from torch import Tensor, fx
 from torch._dynamo.output_graph import OutputGraph
+from torch.fx.experimental.symbolic_shapes import free_unbacked_symbols
 from torch.nn import functional
 
 from . import means, passes
@@ -118,7 +119,8 @@ def _factors(reduction: fx.Node) -> list[tuple[Any, bool]]:
         if (before := next(filter(_has_gradient, node.all_input_nodes), None)) is None:
             break
         node = before
-    return factors
+    # A compiler cannot branch on a size that depends on the data.
+    return [it for it in factors if not free_unbacked_symbols(_example(it[0]))]
 
 
 def _may_be_of_soft_labels(reduction: fx.Node) -> bool:

@@ -19,9 +19,11 @@ from .errors import StoppedError, SwarmstepError
 from .meetings import Meetings, Purpose
 from .member import Invitation, Settings, count_samples
 from .optimizer import Optimizer
+from .rank_counts import Divisor, RankCounts
 from .ranks import Ranks, UnmixedRanks
 from .records import Batch, Run, Tensor, Values
 from .verdict import Number, Outcome, Verdict
+from .weighing import OF_ALL_RANKS
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -68,6 +70,7 @@ class _Share(NamedTuple):
     outcome: Outcome = Outcome()
     buffer_growth: float = 1.0
     gradient_hash: int = 0
+    divisor: Divisor | None = None
 
     @property
     def is_sound(self) -> bool:
@@ -128,6 +131,7 @@ class DistributedOptimizer(Optimizer):
         self._lone_steps = 0
         with self._meetings.sharing_errors():
             super().__init__(model, invitation, **settings)
+        self._counts, self._tokens.weigher.has_ranks_to_ask = RankCounts(), True
 
     @property
     def saved(self) -> int | None:
@@ -290,6 +294,8 @@ class DistributedOptimizer(Optimizer):
         self._hand_in_together(_Share(outcome=Outcome(drop_reason="not_finite")), [], 1.0)
 
     def _hand_in_together(self, own: _Share, parts: Sequence[devices.Part], scale: float) -> None:
+        weigher = self._tokens.weigher
+        own, weigher.divisor = own._replace(divisor=weigher.divisor), None
         if self._turn is None:
             # This rank has missed the turn's start, so its model may have another state than rank 0's.
             own = _Share()
@@ -303,6 +309,12 @@ class DistributedOptimizer(Optimizer):
         def add_up(everyones: list[_Share]) -> None:
             if not self._ranks.are_alike([it.gradient_hash for it in everyones if it.is_sound]):
                 shares.extend(everyones)
+            if self._counts.may_be_of_all([it.divisor for it in shares if it.is_sound and it.divisor]):
+                if self._counts.is_sure:
+                    weigher.refuse(OF_ALL_RANKS)
+                shares[:] = [
+                    _Share(outcome=Outcome(drop_reason="mixed_losses")) if it.is_sound else it for it in shares
+                ]
             if not self._is_peer:
                 self._turn = None
             if total := sum(it.weight for it in shares if it.is_sound):

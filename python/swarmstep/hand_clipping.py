@@ -7,7 +7,7 @@ for a loop that gives a weight too, and for sound edits that mix values, such as
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -38,12 +38,17 @@ class HandClipping:
 
     def clear(self) -> None:
         self._expected: dict[int, Tensor] = {}
+        self._arrivals: Counter[int] = Counter()
         self._pairs: list[tuple[Tensor, Tensor]] = []
 
     def add(self, at: int, gradient: Tensor) -> None:
         """Autograd has worked out a parameter's gradient."""
         values = self._probe.take(at, gradient)
+        self._arrivals[at] += 1
         self._expected[at] = self._expected[at].to(values) + values if at in self._expected else values
+
+    def reached_all_alike(self) -> bool:
+        return len(set(self._arrivals.values())) < 2
 
     def note_gradients(self) -> None:
         """A further pass begins. Waits for no device."""

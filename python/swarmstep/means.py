@@ -116,6 +116,8 @@ class Term:
     """What its values were multiplied by just before they were reduced."""
     summed: Count = math.nan
     """A divided sum has at most so many values that count."""
+    sums_coefficient: Count = math.nan
+    """The gradient that reaches a divided sum itself, which shows any factor before the division."""
     sums_rows: bool = False
     """Whether it is a sum of losses that are each a whole row's, as CTC's are."""
 
@@ -247,11 +249,11 @@ class Reader:
             self._note_coefficient(term, node, output)
         return term
 
-    def _note_coefficient(self, term: Term, node: Any, output: int) -> None:
+    def _note_coefficient(self, term: Term, node: Any, output: int, name: str = "coefficient") -> None:
         """The gradient that reaches this output is the term's coefficient."""
 
         def note(gradients: Sequence[Tensor | None]) -> None:
-            term.coefficient = 0.0 if (it := gradients[output]) is None else it.detach().sum()
+            setattr(term, name, 0.0 if (it := gradients[output]) is None else it.detach().sum())
 
         self._hooks.enter_context(node.register_prehook(note))
 
@@ -271,6 +273,7 @@ class Reader:
         elif reduction == SUM and divisions:
             term, division = self._divided_sum(origin, divisions)
             self._add(term, division)
+            self._note_coefficient(term, node, 0, "sums_coefficient")
             term.sums_labels = origin.total(call).sums_labels
             # Several sums may share a division.
             is_first = self._terms[division, 0] is term
@@ -355,14 +358,17 @@ def _constant_of(node: Any) -> str | None:
 
 def products_before(reduction: Any) -> Iterator[Any]:
     """The nodes that multiply or divide a reduction's values by what has no gradient, with nothing else between."""
-    is_plain = _operation(reduction) in ("Sum", "Nansum", "Mean") or hasattr(reduction, "_saved_reduction")
+    takes_scores = hasattr(reduction, "_saved_reduction")
+    is_plain = _operation(reduction) in ("Sum", "Nansum", "Mean") or takes_scores
     for node in [reduction, *_first_inputs(reduction)][is_plain:]:
         operation = _operation(node)
         passes_on = operation in _SELECTIONS | _FILLS | _RESHAPES and len(_inputs(node)) == 1
         if not (passes_on or is_linear(node)) or operation in ("Add", "Sub", "Rsub"):
             return
-        # A product of matrices is a layer, unless it gives a single number.
-        if _constant_of(node) and (operation in ("Mul", "Div") or all(it == 1 for it in _shape(node, 0))):
+        # A product of matrices is a layer, unless it gives a single number that is no score.
+        if _constant_of(node) and (
+            operation in ("Mul", "Div") or (not takes_scores and all(it == 1 for it in _shape(node, 0)))
+        ):
             yield node
 
 

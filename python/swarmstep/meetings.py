@@ -8,6 +8,7 @@ import ctypes
 import functools
 import pickle
 import secrets
+import sys
 import threading
 import time
 import weakref
@@ -202,7 +203,7 @@ class _Calls:
 
     def __init__(self, store: Any, prefix: str) -> None:
         self._store, self._keys = store, [f"{prefix}/{rank}" for rank in range(dist.get_world_size())]
-        self._is_closed = threading.Event()
+        self._is_closed, self._counts_sends = threading.Event(), "nccl" not in dist.get_backend()
         self.restart(0)
         self._thread = threading.Thread(target=self._post, args=[dist.get_rank()], name="swarmstep-calls", daemon=True)
         self._thread.start()
@@ -233,12 +234,20 @@ class _Calls:
         meeting, before = self._start
         return meeting, self._total() - before
 
+    def _may_be_waiting(self) -> bool:
+        """Gloo counts sends too, and so a rank may be ahead for good. One that waits does so in PyTorch's own code."""
+        modules = [str(it.f_globals.get("__name__")) for it in sys._current_frames().values()]
+        return not self._counts_sends or any(
+            it.startswith(("torch.distributed", "torch.nn.parallel")) for it in modules
+        )
+
     def _post(self, rank: int) -> None:
-        last = posted = None
+        last = posted = 0, 0
         with suppress(RuntimeError):
             while not self._is_closed.wait(DEADLOCK_S / 10):
                 # A loop that gets on has nothing to tell.
-                if posted != (count := self._count()) == last and count[1] > 0:
+                count = self._count() if self._may_be_waiting() else (0, 0)
+                if posted != count == last:
                     self._store.set(self._keys[rank], pickle.dumps(posted := count))
                 last = count
 

@@ -101,10 +101,14 @@ class Tokens:
             ours[-1].stated, self.stated = self.stated, None
         if self._passes and self.will_wait:
             step = step._replace(gradient_factor=self._clipping.factor)
-        weight, scale, evens, is_in_doubt = self.weigher.decide(ours, step)
+        weight, scale, evens, is_in_doubt, own_shortfall = self.weigher.decide(ours, step)
         self._last_read = sum(step.rows) if weight is None else weight, sum(step.rows)
         if self._passes and all(it.stated is None for it in ours):
             self._check_edits(step)
+        if loss is not None and own_shortfall != 1:
+            # Only the sum of the divided losses is short. The loop may have worked the mean out by itself.
+            ratio = float(loss) * float(step.loss_scale) / (sum(float(it.loss) for it in ours) or math.nan)
+            loss = loss / own_shortfall if ratio > math.sqrt(own_shortfall) else loss
         if evens:
             loss = self._even(loss, float(step.loss_scale))
         return Weighing(weight, scale, loss if loss is None or scale == 1 else loss * scale, is_in_doubt)
@@ -124,6 +128,9 @@ class Tokens:
         It waits for the device, and must come before `weigh`, which may change the gradients.
         """
         if not self.will_wait or not (ours := self._passes or self._looks) or not 0 < float(loss_scale) < math.inf:
+            return
+        if not self._passes and not self._clipping_of_looks.reached_all_alike():
+            # A call for only some parameters may have been a look, which is no part of what the loop has assigned.
             return
         stated = [float(it) for it in (weight, self.stated, *(it.stated for it in ours)) if it is not None]
         clipping = self._clipping if self._passes else self._clipping_of_looks

@@ -10,6 +10,7 @@ from typing import NamedTuple, NoReturn
 from .errors import WeightError
 from .means import Count, Kind, Term
 from .passes import Pass
+from .rank_counts import Divisor
 
 EXACT = 1e-5
 _ROUGH = 1e-2
@@ -22,6 +23,10 @@ _CHANGES_OF_COUNTS, _CHANGES_OF_WEIGHTS = 3, 5
 """Before so many changes a count may follow a schedule by chance, and a few rows' own weights may have one sum."""
 _LEAST_WHOLE_SHARE = 0.7
 """A loss that is one of several batches' has at most half the step. Label smoothing takes a little off a whole one."""
+OF_ALL_RANKS = (
+    "the ranks' losses may be divided by the count of them all (if so, multiply each by the number of ranks, and the "
+    "weight is that count over their number)"
+)
 
 
 class Step(NamedTuple):
@@ -61,6 +66,8 @@ class Decision(NamedTuple):
     """Whether the passes are batches whose mean of means must become the mean over all their labels."""
     is_in_doubt: bool = False
     """Whether only the next step can show that this one's weight is right."""
+    own_shortfall: float = 1.0
+    """The part of `scale` that makes up for the loop's own division by more batches than came."""
 
 
 class Share:
@@ -140,6 +147,9 @@ class Weigher:
         self.takes_tokens, self._advice = takes_tokens, advice
         self.is_given_own_count = False
         """Whether a connector gives the loss this rank's count, where its framework would give all ranks'."""
+        self.has_ranks_to_ask = False
+        """Whether the ranks compare their `divisor`s before a step counts."""
+        self.divisor: Divisor | None = None
         self._counts_by_rows: dict[tuple[int, int], set[float]] = {}
         self._proportions: dict[tuple[str, int], list[float]] = {}
         self._looks: defaultdict[int, int] = defaultdict(int)
@@ -162,7 +172,9 @@ class Weigher:
         shares = [Share(one) for one in passes]
         shortfall = self._own_shortfall(shares, step)
         decision = self._decide(shares, step._replace(shortfall=shortfall or 1.0), passes[0].is_look)
-        return decision if shortfall else decision._replace(is_in_doubt=True)
+        if not shortfall:
+            return decision._replace(is_in_doubt=True)
+        return decision._replace(own_shortfall=shortfall / step.shortfall)
 
     def _own_shortfall(self, shares: Sequence[Share], step: Step) -> float | None:
         """A loop that has divided N batches' losses by N may do so to fewer. `None` if it may have made up for that."""
@@ -195,26 +207,38 @@ class Weigher:
             self._check_that_counts_follow_rows(shares, step)
             return Decision(None, step.shortfall)
         self._check_divisors(counted, step)
-        self._take_this_ranks_share(counted, step)
+        is_settled = self._take_this_ranks_share(counted, step)
+        if not is_settled and not self.has_ranks_to_ask:
+            self.refuse(OF_ALL_RANKS)
         self._check_that_means_stay_means(counted, step)
         if len(shares) == len(shares[0].terms) == 1 and step.shortfall == 1:
             self._check_lone_term(shares[0], step)
-            return Decision(shares[0].weight, 1.0)
-        decision = self._combine(shares, step, may_even=not are_looks)
+            decision = Decision(shares[0].weight, 1.0)
+        else:
+            decision = self._combine(shares, step, may_even=not are_looks)
+        leads = [it for share in counted for it in share.leads]
+        are_sums = all(it.kind in (Kind.DIVIDED_SUM, Kind.HIDDEN) for it in leads)
+        if self.has_ranks_to_ask and are_sums and decision.weight:
+            summed = sum(float(it.summed) for it in leads)
+            self.divisor = Divisor(float(decision.weight), summed, not is_settled, self._divides_by_all_ranks)
         if are_looks and len(counted) > 1:
             self._check_looks(counted, decision, step)
         return decision
 
-    def _take_this_ranks_share(self, shares: Sequence[Share], step: Step) -> None:
-        """A sum over all ranks' count, times the ranks, is a sum over this rank's share of that count."""
+    def _take_this_ranks_share(self, shares: Sequence[Share], step: Step) -> bool:
+        """A sum over all ranks' count, times the ranks, is a sum over this rank's share of that count.
+
+        False if the loss has that factor, and does not show whose count it has.
+        """
         terms = [it for share in shares for it in share.leads]
         if step.ranks == 1 or not all(it.kind in (Kind.DIVIDED_SUM, Kind.HIDDEN) for it in terms):
-            return
-        most = max(map(_coefficient, terms)) / (float(step.loss_scale) or math.nan)
+            return True
+        coefficients = [_coefficient(it) * (step.ranks if _has_factor_inside(it, step.ranks) else 1) for it in terms]
+        most = max(coefficients) / (float(step.loss_scale) or math.nan)
         # Accumulated batches may each have all ranks' count of their own, and then share the factor.
-        passes = len(shares) * step.shortfall
+        passes = min(len(shares), step.batches if self.is_given_own_count else math.inf) * step.shortfall
         if not any(are_equal([most * it, step.ranks], _ROUGH) for it in (1, passes)):
-            return
+            return True
         surpluses = [float(it.count) - float(it.summed) for it in terms]
         if self.is_given_own_count and not any(it >= 1 for it in surpluses):
             self.refuse(
@@ -225,19 +249,15 @@ class Weigher:
             # With as many batches as ranks there is no factor to see, and one count for them all is this rank's.
             is_one_count = are_equal(float(it.weight) for it in shares)
             if is_one_count or not any(it >= 1 for it in surpluses):
-                return
+                return True
         is_own = all(abs(it) < 1 for it in surpluses)
         has_items = all(it.call and it.call.has_items for it in terms)
         self._divides_by_all_ranks |= any(it >= 1 for it in surpluses) or (has_items and not is_own)
         if self._divides_by_all_ranks:
-            for term in terms:
+            for term, coefficient in zip(terms, coefficients, strict=True):
                 term.factors.append(1 / step.ranks)
-                term.coefficient = _coefficient(term) / step.ranks
-        elif not is_own:
-            self.refuse(
-                "its loss is multiplied by the number of ranks, and may be divided by the count of them all (if so, "
-                "the weight is that count over the number of ranks)"
-            )
+                term.coefficient = coefficient / step.ranks
+        return self._divides_by_all_ranks or is_own
 
     def _check_that_means_stay_means(self, shares: Sequence[Share], step: Step) -> None:
         """A loop may multiply a mean by its count, and divide by a constant, by a size, or by all ranks' count."""
@@ -386,7 +406,10 @@ class Weigher:
             return
         # With one row for a term, a number that has kept its dimensions may be that row's own.
         are_kept = min(step.rows) > len(terms)
-        inner = [float(it.products.scale) * (float(it.products.kept_scale) if are_kept else 1) for it in linear]
+        inner = [
+            float(it.products.scale) * (self._kept_count((kind, at), it) if are_kept else 1)
+            for at, it in enumerate(linear)
+        ]
         loss_scale = float(step.loss_scale) or math.nan
         scales = [abs(_coefficient(it) * scale) / loss_scale for it, scale in zip(linear, inner, strict=True)]
         finite = [it if math.isfinite(it) else 0.0 for it in scales]
@@ -413,6 +436,15 @@ class Weigher:
                     self.refuse("its loss is multiplied or divided by a number that changes from batch to batch")
         if len(terms) > 1 and all(finite) and not are_rows_own:
             self._check_that_scales_follow_a_schedule((kind, len(terms)), math.prod(pair or finite))
+
+    def _kept_count(self, kind: object, term: Term) -> float:
+        """Its `kept_scale`, once that has always been a division by a whole number or by a mask's sum, and otherwise 1.
+        It may as well be a temperature, or the weight of the one value that was selected."""
+        scale = float(term.products.kept_scale)
+        divisor = 1 / (scale or math.nan)
+        is_whole = math.isfinite(divisor) and are_equal([divisor, round(divisor)])
+        candidates = [is_whole or math.nan, scale * float(term.products.mean) or math.nan]
+        return scale if self._constants["kept", kind].holds(scale, candidates, EXACT, _CHANGES_OF_COUNTS) else 1.0
 
     def _may_be_rows_own(self, kind: object, scales: Sequence[float]) -> bool:
         """Each row may have a term and a factor of its own. A count would leave their sum as it is, or their
@@ -523,6 +555,11 @@ def _is_whole(term: Term, passes: int, step: Step) -> bool:
     """Whether nothing scales it, unless that is the number of accumulated batches."""
     scale = _coefficient(term) * float(term.products.scale) / float(term.count) / float(step.loss_scale)
     return not float(term.products.most) and any(are_equal([scale * it, 1]) for it in (1, passes * step.shortfall))
+
+
+def _has_factor_inside(term: Term, factor: float) -> bool:
+    """Whether its sum was multiplied by that before it was divided."""
+    return are_equal([float(term.sums_coefficient) * float(term.count), _coefficient(term) * factor], _ROUGH)
 
 
 def _share_a_divisor(terms: Sequence[Term]) -> bool:

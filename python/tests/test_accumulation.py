@@ -128,3 +128,25 @@ def test_unless_it_then_divides_the_gradient_by_them_all(office, passes):
         model.table.weight.grad /= count(torch.cat(parts))
         optimizer.step(batches=passes)
     assert_matches(model, reference, optimizer, entropy)
+
+
+@pytest.mark.parametrize("passes", [1, 2])
+def test_the_number_of_ranks_may_come_before_the_division(passes):
+    with DryOptimizer(model := OwnCausal(), ranks=2) as optimizer:
+        for rows in PAIRS[:4].chunk(passes):
+            (entropy(model, rows, "sum") * 2 / torch.tensor(30)).backward()
+        assert optimizer.step(samples=4, batches=passes) == 15
+
+
+@pytest.mark.parametrize("is_mean", [False, True])
+def test_a_short_steps_loss_may_be_its_mean_or_the_sum_of_its_divided_losses(office, is_mean):
+    model, reference, optimizer = begin(office, OwnCausal)
+    loader, sizes = batches(optimizer, 2), iter([4] + [1] * 99)
+    while optimizer.epoch < 1:
+        losses = [entropy(model, next(loader)) for _ in range(next(sizes))]
+        for loss in losses:
+            (loss / 4).backward()
+        optimizer.step(batches=len(losses), loss=sum(losses) / (len(losses) if is_mean else 4))
+    seal = next(it for it in optimizer.seals() if it.contributions)
+    rows = torch.tensor(optimizer.rows_of(at for one in seal.contributions for at in one.ids))
+    assert len(rows) > 8 and seal.loss == pytest.approx(entropy(reference, rows).item(), rel=1e-4)

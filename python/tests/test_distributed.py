@@ -181,6 +181,55 @@ def with_one_ranks_look(job):
     sys.exit(0)
 
 
+def with_a_slow_rank_that_has_sent(job):
+    """Gloo counts sends among its calls, and ranks need not have begun as many."""
+    meetings.DEADLOCK_S = 1
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    if is_first := dist.get_rank() == 0:
+        sending = dist.isend(torch.ones(1), 1)
+        time.sleep(3)
+    optimizer.skip()
+    sending.wait() if is_first else dist.recv(torch.ones(1), 0)
+    dist.barrier()
+    sys.exit(0)
+
+
+def with_a_factor_that_is_the_ranks_by_chance(job):
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, BATCH, batches=12)):
+        errors, mask = job.model(batch["input_ids"]).logits[..., 0].square(), batch["labels"] != -100
+        ((errors * mask).sum() / mask.sum() * 2).backward()
+        optimizer.step()
+    dist.barrier()
+    sys.exit(0 if optimizer.epoch else 1)
+
+
+def with_all_ranks_count_and_no_factor(job):
+    optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
+    with pytest.raises(swarmstep.WeightError, match="count of them all"):
+        for batch in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, test_frameworks.TARGET, batches=12)):
+            scores, mask = job.model(batch["input_ids"]).logits, batch["labels"] != -100
+            dist.all_reduce(count := mask.sum())
+            total = torch.nn.functional.cross_entropy(scores.transpose(1, 2), batch["labels"], reduction="sum")
+            (total / count).backward()
+            optimizer.step()
+    assert optimizer.epoch == 0
+    dist.barrier()
+    sys.exit(0)
+
+
+def with_a_trainer_that_makes_two_passes(job):
+    def compute_loss(self, model, inputs, num_items_in_batch, **_):
+        return model(**inputs, num_items_in_batch=num_items_in_batch).loss
+
+    once = test_frameworks.Trainer.training_step
+    test_frameworks.Trainer.compute_loss = compute_loss
+    test_frameworks.Trainer.training_step = lambda *given: once(*given) + once(*given)
+    swarm = test_frameworks.with_trainer(job)
+    dist.barrier()
+    sys.exit(0 if swarm.epoch else 1)
+
+
 def with_a_block_that_a_signal_has_left_open(job):
     """A handler may raise just as a `with` block ends. Its manager is then closed only when it is collected."""
     optimizer = swarmstep.DistributedOptimizer(job.model, **job.peer)
@@ -292,6 +341,25 @@ def test_a_rank_that_clips_by_hand_raises_on_all(office, monkeypatch):
 def test_a_batch_that_one_rank_draws_alone_is_refused(office, monkeypatch):
     begin(office)
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_one_ranks_look")] == [0, 0]
+
+
+@pytest.mark.parametrize(
+    "loop",
+    [
+        "with_a_slow_rank_that_has_sent",
+        "with_a_factor_that_is_the_ranks_by_chance",
+        "with_a_trainer_that_makes_two_passes",
+    ],
+)
+def test_a_sound_job_is_not_refused(office, monkeypatch, loop):
+    begin(office)
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)] == [0, 0]
+
+
+def test_ranks_that_each_weigh_by_the_count_of_all_are_refused_before_a_step_counts(office, monkeypatch):
+    begin(office)
+    ranks = start(office, monkeypatch, "with_all_ranks_count_and_no_factor")
+    assert [rank.wait(PATIENCE_S) for rank in ranks] == [0, 0]
 
 
 def test_collecting_garbage_calls_no_meeting_off(office, monkeypatch):

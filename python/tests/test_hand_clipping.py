@@ -109,3 +109,12 @@ def test_evening_out_accumulated_batches_is_not_taken_for_clipping(office):
 def test_a_harmless_edit_is_not_refused(name, dtype):
     for place in PLACES:
         train(place, HARMLESS[name], dtype)
+
+
+def test_a_look_at_one_layers_gradient_is_no_part_of_the_one_that_is_assigned():
+    with DryOptimizer(model := torch.nn.Linear(8, 8)) as optimizer:
+        for factor in (1.0, 2.7, 0.3, 1.9, 0.6, 2.3, 0.2, 1.4):
+            loss = model(torch.randn(4, 8)).square().mean()
+            torch.autograd.grad(loss, model.bias, retain_graph=True)
+            model.weight.grad, model.bias.grad = torch.autograd.grad(loss * factor, [model.weight, model.bias])
+            assert optimizer.step(samples=4, weight=4) == 4

@@ -20,6 +20,7 @@ def by_row(mask):
 
 REFUSED = {
     "kept dimensions": lambda errors, mask: (errors * mask / mask.sum((0, 1), keepdim=True)).sum(),
+    "those of a mask's mean": lambda errors, mask: (errors * mask / mask.mean((0, 1), keepdim=True)).mean(),
     "a dot": lambda errors, mask: errors.flatten().dot((mask / mask.sum()).flatten()),
     "a dot over a count": lambda errors, mask: errors.flatten() @ mask.flatten() / mask.sum(),
     "an einsum": lambda errors, mask: torch.einsum("bt,bt->", errors, mask / mask.sum()),
@@ -47,6 +48,10 @@ ACCEPTED = {
     "a term and a factor for each row": lambda *given: (
         sum(it.mean() * at.sum() for it, at in zip(*given, strict=True)) / 4
     ),
+    "weights of a selection, which may be of one": lambda errors, mask: (
+        (errors[mask[:, 4] > 0, 0] * errors.detach()[mask[:, 4] > 0, 1]).sum() / len(mask)
+    ),
+    "a number that has a dimension": lambda errors, mask: (errors * errors.detach()[0, :1]).mean(),
     "a root beside a mean": lambda errors, mask: errors.mean().sqrt() + (errors * mask).mean(),
 }
 
@@ -104,3 +109,10 @@ def test_a_ctc_models_sum_over_rows_is_refused_unless_the_loop_divides_it():
     model.config.ctc_loss_reduction = "mean"
     with DryOptimizer(model) as optimizer:
         assert step() == 4
+
+
+def test_a_layer_that_gives_one_number_has_no_weights_of_the_loss():
+    with DryOptimizer(model := nn.Linear(3, 1, bias=False)) as optimizer:
+        for _ in range(4):
+            nn.functional.mse_loss(model(torch.randn(1, 3).softmax(1)), torch.ones(1, 1)).backward()
+            assert optimizer.step(samples=1) == 1
