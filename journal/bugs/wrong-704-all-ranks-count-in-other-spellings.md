@@ -1,6 +1,6 @@
 # WRONG 704: all ranks' count still weighed on each, unless the factor came last
 
-**Narrowed.** A cross-entropy in code that is not compiled is weighed rightly, or refused before a step counts.
+**Narrowed.** It is weighed rightly or refused, unless the loss shows neither the factor nor its own labels.
 
 ## How it showed
 
@@ -21,5 +21,5 @@ A factor before the division is read too. And if each rank's weight is the sum o
 
 ## What is left
 
-Compiled code shows neither a factor before the division nor the labels in a sum, and a mask hides the labels too. With no factor in sight, such a loss looks like one whose ranks have equal counts of their own.
-`test_a_compiled_sum_times_the_ranks_over_their_count_weighs_by_its_share`, in `python/tests/test_accumulation.py`, is expected to fail.
+Some sums do not show how many values count: a masked one in compiled code, and one whose values were reduced before. With no factor in the loss, that looks like ranks whose own counts are equal, as with packed rows.
+`test_a_compiled_masked_sum_over_all_ranks_count_is_doubted`, in `python/tests/test_accumulation.py`, is expected to fail.

@@ -27,6 +27,7 @@ _MOST_JOINS = 4
 _MOST_PRODUCTS = 16
 """How far before a reduction its values' factors are looked for."""
 _DIVISIONS = (operator.truediv, operator.itruediv, torch.div, torch.divide, torch.true_divide, "div", "div_", "divide")
+_PRODUCTS = (operator.mul, torch.mul, "mul")
 _CROSS_ENTROPIES = (functional.cross_entropy, functional.nll_loss)
 
 _Note = tuple[fx.Node, bool | None, Term, Any]
@@ -93,7 +94,10 @@ def _annotate(module: fx.GraphModule, outer_key: int, is_divided: bool = False) 
         ]
         users = list(place.users)
         with module.graph.inserting_after(place):
-            numbers, factors = [key, *map(int, flags)], (_factors(reduction), _may_be_of_soft_labels(reduction))
+            numbers, factors = (
+                [key, *map(int, flags)],
+                (_factors(reduction), _may_be_of_soft_labels(reduction), _dividend(reduction, place)),
+            )
             noted = module.graph.call_function(_watch, (place, term.kind.value, numbers, sources, factors))
         noted.meta = dict(place.meta)
         for user in users:
@@ -121,6 +125,19 @@ def _factors(reduction: fx.Node) -> list[tuple[Any, bool]]:
         node = before
     # A compiler cannot branch on a size that depends on the data.
     return [it for it in factors if not free_unbacked_symbols(_example(it[0]))]
+
+
+def _dividend(total: fx.Node, division: fx.Node) -> tuple[Any, Any, Any]:
+    """What a sum is multiplied by before its division, and a cross-entropy's labels and `ignore_index`."""
+    factor, node = 1, division.args[0] if division is not total else None
+    if isinstance(node, fx.Node) and node.target in _PRODUCTS and len(node.args) == 2 and total in node.args:
+        factor, node = cast(Any, node.args[node.args[0] is total]), total
+    if node is not total or isinstance(_example(factor), Tensor):
+        return math.nan, None, None
+    if total.target in _CROSS_ENTROPIES and (given := _arguments(total))["weight"] is None:
+        is_soft = _example(given["target"]).is_floating_point()
+        return factor, None if is_soft else given["target"], given["ignore_index"]
+    return factor, None, None
 
 
 def _may_be_of_soft_labels(reduction: fx.Node) -> bool:
@@ -255,7 +272,9 @@ def _watch(loss: Tensor, kind: str, numbers: list[int], sources: Any, inner: Any
             places = scores.shape[0] if scores.ndim == 2 and weight is None else 0
             count = is_used.sum() if weight is None else (weight[target.long() * is_used] * is_used).sum()
     products = Products.of([Factor(*it) for it in inner[0]], may_be_soft_labels=inner[1])
-    singles = torch.stack([loss.new_ones((), dtype=torch.float32) * it for it in (count, *products[:-1])])
+    factor, labels, ignored = inner[2]
+    values = count, factor, math.nan if labels is None else (labels != ignored).sum(), *products[:-1]
+    singles = torch.stack([loss.new_ones((), dtype=torch.float32) * it for it in values])
     counted, lengths = torch.cat([singles, *products.sums]), [it.shape[0] for it in (singles, *products.sums)]
     watched: Tensor = _watched(loss, counted.detach(), kind, [*numbers, classes, places, *lengths])
     return watched
@@ -275,7 +294,7 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
     key, holds_in_call, holds_in_loop, counts_labels, is_staged, sums_labels, sums_rows, *rest = numbers
     is_linear, scores, classes, places, *lengths = rest
     singles, *sums = torch.split(count.clone(), lengths)
-    count, *products = singles.unbind()
+    count, factor, summed, *products = singles.unbind()
     call, kind = one.compiled_calls.get(key) or one.enclosing_call(), Kind(what)
     if holds_in_call if call else holds_in_loop:
         term = means.hidden(call) if kind == Kind.HIDDEN else Term(kind, call)
@@ -284,6 +303,7 @@ def _noted(coefficient: Tensor, count: Tensor, what: str, numbers: Sequence[int]
         term.coefficient, term.is_linear = coefficient.sum(), bool(is_linear)
         term.sums_labels = bool(sums_labels or (call and call.has_tokens))
         term.sums_rows, term.products, term.places = bool(sums_rows), Products._make([*products, sums]), places
+        term.summed, term.sums_coefficient = summed, coefficient.sum() * factor / count
         if places and scores >= 0:
             node: Any = torch._C._current_autograd_node()
             term.scores = node._sequence_nr(), scores

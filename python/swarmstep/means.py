@@ -116,6 +116,8 @@ class Term:
     """What its values were multiplied by just before they were reduced."""
     summed: Count = math.nan
     """A divided sum has at most so many values that count."""
+    masks_sum: Count | None = None
+    """That of the tensor by which those values were last multiplied. It may be of weights, and so bounds nothing."""
     sums_coefficient: Count = math.nan
     """The gradient that reaches a divided sum itself, which shows any factor before the division."""
     sums_rows: bool = False
@@ -274,7 +276,7 @@ class Reader:
             term, division = self._divided_sum(origin, divisions)
             self._add(term, division)
             self._note_coefficient(term, node, 0, "sums_coefficient")
-            term.sums_labels = origin.total(call).sums_labels
+            term.sums_labels, term.masks_sum = origin.total(call).sums_labels, _masks_sum(node)
             # Several sums may share a division.
             is_first = self._terms[division, 0] is term
             self._terms[division, 0].summed = _summed(node, origin) + (
@@ -337,6 +339,15 @@ def _summed(total: Any, origin: Origin) -> Count:
         return math.nan if origin.is_staged else size
     is_plain = not _is_packed(entropy, "weight") and not _is_packed(entropy, "target") and entropy._saved_weight is None
     return _labels_of(entropy) if is_plain else math.nan
+
+
+def _masks_sum(total: Any) -> Count | None:
+    node = _inputs(total)[0][0]
+    if _operation(node) != "Mul" or (name := _constant_of(node)) is None or _is_packed(node, name):
+        return None
+    mask = torch.as_tensor(getattr(node, f"_saved_{name}")).detach()
+    is_plain = not mask.is_nested and mask.layout == torch.strided and not mask.is_complex() and mask.ndim > 0
+    return mask.sum(dtype=torch.float32) if is_plain else None
 
 
 def terms_at(node: Any) -> list[Term]:

@@ -12,7 +12,7 @@ class Divisor(NamedTuple):
 
     weight: float
     summed: float
-    """The sums have at most so many values that count. NaN if that is not known."""
+    """How many of the sums' values seem to count. NaN if that is not known."""
     is_times_ranks: bool
     """Whether the loss is multiplied by the number of ranks, and does not show why."""
     is_share: bool

@@ -24,8 +24,8 @@ _CHANGES_OF_COUNTS, _CHANGES_OF_WEIGHTS = 3, 5
 _LEAST_WHOLE_SHARE = 0.7
 """A loss that is one of several batches' has at most half the step. Label smoothing takes a little off a whole one."""
 OF_ALL_RANKS = (
-    "the ranks' losses may be divided by the count of them all (if so, multiply each by the number of ranks, and the "
-    "weight is that count over their number)"
+    "the ranks' losses may be divided by the count of them all (if so, divide each by its own count, and nothing "
+    "more is needed)"
 )
 
 
@@ -219,7 +219,7 @@ class Weigher:
         leads = [it for share in counted for it in share.leads]
         are_sums = all(it.kind in (Kind.DIVIDED_SUM, Kind.HIDDEN) for it in leads)
         if self.has_ranks_to_ask and are_sums and decision.weight:
-            summed = sum(float(it.summed) for it in leads)
+            summed = sum(float(it.summed if it.masks_sum is None else it.masks_sum) for it in leads)
             self.divisor = Divisor(float(decision.weight), summed, not is_settled, self._divides_by_all_ranks)
         if are_looks and len(counted) > 1:
             self._check_looks(counted, decision, step)

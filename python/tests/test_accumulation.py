@@ -4,6 +4,8 @@ import pytest
 import swarmstep
 import torch
 from dry_optimizer import DryOptimizer
+from runs import KnownIssue
+from swarmstep.rank_counts import RankCounts
 from test_spellings import entropy
 from test_tokens import LENGTHS, OwnCausal, assert_matches, batches, begin
 from test_weighing import count
@@ -130,11 +132,16 @@ def test_unless_it_then_divides_the_gradient_by_them_all(office, passes):
     assert_matches(model, reference, optimizer, entropy)
 
 
+@pytest.mark.parametrize("is_compiled", [False, True])
 @pytest.mark.parametrize("passes", [1, 2])
-def test_the_number_of_ranks_may_come_before_the_division(passes):
+def test_the_number_of_ranks_may_come_before_the_division(passes, is_compiled):
+    def loss(rows, everyones):
+        return entropy(model, rows, "sum") * 2 / everyones
+
+    loss = torch.compile(loss, backend="aot_eager", fullgraph=True) if is_compiled else loss
     with DryOptimizer(model := OwnCausal(), ranks=2) as optimizer:
         for rows in PAIRS[:4].chunk(passes):
-            (entropy(model, rows, "sum") * 2 / torch.tensor(30)).backward()
+            loss(rows, torch.tensor(30)).backward()
         assert optimizer.step(samples=4, batches=passes) == 15
 
 
@@ -150,3 +157,26 @@ def test_a_short_steps_loss_may_be_its_mean_or_the_sum_of_its_divided_losses(off
     seal = next(it for it in optimizer.seals() if it.contributions)
     rows = torch.tensor(optimizer.rows_of(at for one in seal.contributions for at in one.ids))
     assert len(rows) > 8 and seal.loss == pytest.approx(entropy(reference, rows).item(), rel=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 704: a mask hides the labels in a compiled sum")
+def test_a_compiled_masked_sum_over_all_ranks_count_is_doubted():
+    if not is_doubted(torch.compile(masked_mean, backend="aot_eager", fullgraph=True)):
+        raise KnownIssue("each rank weighs by the count of both")
+
+
+def test_one_that_is_not_compiled_is():
+    assert is_doubted(masked_mean)
+
+
+def masked_mean(values, mask, count):
+    return (values.square() * mask).sum() / count
+
+
+def is_doubted(loss):
+    with DryOptimizer(model := torch.nn.Linear(3, 3), ranks=2) as optimizer:
+        weigher, mask = optimizer._tokens.weigher, torch.eye(3).bool()
+        weigher.has_ranks_to_ask = True
+        loss(model(torch.randn(3, 3)), mask, 2 * mask.sum()).backward()
+        optimizer.step(samples=3)
+        return RankCounts().may_be_of_all([weigher.divisor] * 2)
