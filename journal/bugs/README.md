@@ -431,6 +431,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | fixed |
 | [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | **open** |
 | [LATE 671](late-671-batches-beyond-the-target.md) | a trainer that had done the whole epoch was handed more batches, which were dropped | fixed |
+| [LATE 780](late-780-survivor-of-two-waits.md) | when the only decider of two peers goes, the other waits for twenty seconds | **open** |
 | [LATE 573](late-573-first-burst.md) | a first burst is taken for the uplink's speed, so nobody punches holes | **narrowed** |
 | [LATE 700](late-700-any-single-number-is-a-count.md) | a factor of one element was taken for a count | fixed |
 | [LATE 701](late-701-compiled-selection-fails.md) | a compiled loss with selected weights failed to compile | fixed |

@@ -25,3 +25,4 @@ With a part that went only by the seats and by what the peer had cut, a lone tra
 
 An epoch in which every trainer has cut five contributions waits until one has made up the gap, or all have done twice their parts.
 Two such trainers still make an epoch of up to 130 samples for a target of 80. It was 140 before: see [the overshoot](../overshoot.md).
+Such epochs may have become more frequent. With three real trainers whose paces changed thirtyfold every 3 s, 18 epochs of 88 were over the bound, and 8 of 90 at aca1f257. The largest had 400 and 388 samples, for a target of 300.

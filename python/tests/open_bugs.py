@@ -15,6 +15,7 @@ EVIDENCE = {
     "hang-200": "`recover --yes` exits 2",
     "lost-19": "the saved history now lacks epochs",
     "late-306": "MB",
+    "late-780": "three epochs took",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
 ALWAYS_SHOWN = {"hang-200"}
