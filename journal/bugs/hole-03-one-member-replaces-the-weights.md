@@ -30,6 +30,7 @@ Seals are followed as before. What is guarded is the three ways in which a peer 
 
 A peer with no vote does without witnesses only once a voter has spoken to it directly. Until then the voters' silence may be the member's doing.
 While there is a quorum of four voters or more, `export --newest` takes only the anchored head, or a state that two voters say they hold.
+If it reaches just one voter it [takes that one's word](hang-743-newest-export-with-one-dialable-voter.md), and if it reaches none it is unguarded.
 
 A voter prevotes only a head that its state descends from by hash. It is a witness only to a state that it has stepped to from one that had witnesses.
 

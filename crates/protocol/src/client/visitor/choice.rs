@@ -142,11 +142,14 @@ impl Visitor {
 
     /// Whether a state is wished for as the newest beside a quorum, and is neither the anchored head nor held by two
     /// voters. One member can make itself the only decider of an inherited round, and seal any state there.
+    /// If fewer voters are in reach, those will do: peers hold only their tips, which in a quick run are never the head.
     fn lacks_witnesses(&self, state: Rank) -> bool {
         let (voters, head) = (self.survey.anchors.voters(), self.survey.anchors.newest().head);
-        let witnesses = self.survey.holders_of(state).map(|peer| peer.key).filter(|key| voters.get(key).is_some());
+        let in_reach = self.survey.holdings().map(|(peer, _)| peer.key);
+        let in_reach = BTreeSet::from_iter(in_reach.filter(|key| voters.get(key).is_some()));
+        let witnesses = self.survey.holders_of(state).map(|peer| peer.key).filter(|key| in_reach.contains(key));
         let is_guarded = self.wish == Some(Wish::Newest) && self.survey.is_fresh() && !voters.are_few();
-        is_guarded && state != head && BTreeSet::from_iter(witnesses).len() < 2
+        is_guarded && state != head && BTreeSet::from_iter(witnesses).len() < in_reach.len().min(2)
     }
 
     /// Whether the last of these seals is what was asked for.
