@@ -231,6 +231,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 725](wrong-725-saved-below-a-rollbacks-target.md) | `saved` fell below the checkpoint that a rollback went to | fixed |
 | [WRONG 704](wrong-704-all-ranks-count-in-other-spellings.md) | all ranks' count still weighed on each, unless the factor came last | **narrowed** |
 | [WRONG 705](wrong-705-short-steps-loss-too-high.md) | a short step's loss was scaled up though it was the mean | fixed |
+| [WRONG 742](wrong-742-part-delivers-an-unpasted-amendment.md) | naming a part of an amendment that was never pasted delivers all of it | fixed |
 
 ## Security holes
 
@@ -264,6 +265,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 614](hole-614-interrupted-revoke-in-a-backup.md) | in a backup, an interrupted `revoke` is later called done, and misses the invitation in use | fixed |
 | [HOLE 615](hole-615-upnp-false-turns-it-on.md) | `SWARMSTEP_UPNP=false` turns port forwarding on | fixed |
 | [HOLE 617](hole-617-offline-recovery-forgets-revocations.md) | after a recovery with the key offline, a revoked volunteer gets in | fixed |
+| [HOLE 741](hole-741-refused-invite-lets-the-revoked-in.md) | after a refused `invite NAME`, a list lets a revoked volunteer back in | fixed |
 
 ## Hangs and crashes
 
@@ -368,6 +370,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 646](hang-646-rank-hangs-as-python-ends.md) | after SIGTERM to `torchrun`, rank 0 often never exited | fixed |
 | [HANG 670](hang-670-fitful-trainers-skip-epochs.md) | trainers of an uneven pace stalled for 40 s, and the epoch was skipped | fixed |
 | [HANG 726](hang-726-journals-base-is-forgotten.md) | a journal no longer counted after sixteen view changes | fixed |
+| [HANG 740](hang-740-cut-answer-wastes-a-signature.md) | a terminal cuts `sign`'s answer short, and the signature is wasted | fixed |
+| [HANG 743](hang-743-newest-export-with-one-dialable-voter.md) | `export --newest` fails in a quick run with one dialable voter | fixed |
 
 ## Other broken promises
 

@@ -133,8 +133,11 @@ impl Command {
         let spellings = Spellings::of(&volunteers);
         list.names = list.names.iter().map(|name| spellings.resolve(name)).collect::<Result<_, _>>()?;
         let is_new = |name: &Name| !volunteers.contains_key(name) || unsent.contains(name);
-        let (revoked, others): (Vec<_>, Vec<_>) =
-            list.names.iter().cloned().partition(|name| volunteers.get(name) == Some(&None));
+        // An invitation by name that was never given out has let nobody back in.
+        let ever_revoked = office.ever_revoked()?;
+        let is_revoked =
+            |name: &Name| volunteers.get(name) == Some(&None) || is_new(name) && ever_revoked.contains(name);
+        let (revoked, others): (Vec<_>, Vec<_>) = list.names.iter().cloned().partition(is_revoked);
         let (names, earlier): (Vec<_>, Vec<_>) = others.into_iter().partition(|name| self.renew || is_new(name));
         tell_of_left_out(&revoked, "revoked", "To let one back in, invite them by name");
         tell_of_left_out(&earlier, "invited before", "--renew gives them too, and a namesake needs another name");

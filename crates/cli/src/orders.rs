@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use clap::Args;
 use swarmstep_node::office::{Office, Risk};
-use swarmstep_node::trust::{AmendmentRecord, Approval, Name, Place, Request, Subject};
+use swarmstep_node::trust::{AmendmentRecord, Approval, Name, Place, Request, Subject, TextError};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_node::{JoinError, StartError, text_or_file};
 use swarmstep_protocol::{
@@ -460,7 +460,7 @@ impl Options {
         if self.offline {
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
-            return Ok(Some(visit.meanwhile(read_line)??.trim().into()));
+            return Ok(Some(visit.meanwhile(read_answer)??.trim().into()));
         }
         if !self.yes {
             visit.meanwhile(confirm)??;
@@ -706,6 +706,25 @@ fn confirm() -> Result<(), Problem> {
 pub fn agrees(question: &str) -> bool {
     eprint!("{question} Type yes: ");
     read_line().is_ok_and(|line| line.trim() == "yes")
+}
+
+/// Asks again if what is typed cannot be read. The answer fits only this request, and a terminal cuts a long line short.
+fn read_answer() -> io::Result<String> {
+    let mut line = read_line()?;
+    while !line.trim().is_empty()
+        && let Err(TextError::Mistyped(_) | TextError::NoFile(_)) = text_or_file::<Approval>(line.trim())
+    {
+        eprintln!(
+            "That is neither a whole answer nor a file with one. A terminal cuts a long line short, so save the answer in a \
+             file, and type that file's name here:"
+        );
+        match read_line()? {
+            end if end.is_empty() => break,
+            next if next.trim().is_empty() => {}
+            next => line = next,
+        }
+    }
+    Ok(line)
 }
 
 fn read_line() -> io::Result<String> {

@@ -636,3 +636,16 @@ fn three_thousand_people_are_invited_from_a_spreadsheet_and_listed() {
     assert!(people.len() == 3002 && people[..3] == first, "{:?}", &people[..3]);
     assert!(complaint(run(&["volunteers", "--csv", "list.csv"])).contains("did not write it"));
 }
+
+#[test]
+fn an_invitation_that_was_refused_does_not_let_a_list_bring_the_revoked_back() {
+    let (home, _peer) = run();
+    let run = |words: &[&str]| swarmstep(home.path(), words);
+    printed(run(&["invite", "mallory"]));
+    printed(run(&["revoke", "mallory"]));
+    fs::remove_file(home.path().join("original")).unwrap();
+    assert!(complaint(run(&["invite", "mallory", "--vote", "--peer", "127.0.0.1:1"])).contains("gives no invitation"));
+    let rows = cells(&invite_list(home.path(), "name\nada\nmallory\n", &["--vote"]), b',');
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row[0])), ["ada"]);
+    assert!(is_welcome(printed(run(&["invite", "mallory", "--vote"])).trim()));
+}

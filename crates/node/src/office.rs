@@ -24,7 +24,7 @@ mod amendments;
 mod deliveries;
 mod orders;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -358,6 +358,11 @@ impl Office {
     /// Whether an invitation in this name has ever been revoked.
     pub fn has_revoked(&self, name: &Name) -> Result<bool, OfficeError> {
         Ok(self.standing(name)?.revocations > 0)
+    }
+
+    /// All the names of which that is so.
+    pub fn ever_revoked(&self) -> Result<BTreeSet<Name>, OfficeError> {
+        Ok(self.deeds()?.into_iter().filter(|(deed, _)| *deed == Deed::Revoked).map(|(_, name)| name).collect())
     }
 
     /// Signs the revocation of every invitation that `name` has had, and of the next if none is open: this folder may

@@ -118,20 +118,22 @@ pub enum Mistake {
 impl Changes {
     /// As [`Self::amendments`], but nothing if all that is left to do is to deliver what an interrupted command has signed.
     pub fn still_to_sign(&self, run: &Forecast) -> Result<Vec<Amendment>, Mistake> {
+        match self.amendments(run) {
+            _ if (1..=run.unsealed().len()).any(|count| self.repeats_last(run, count)) => Ok(Vec::new()),
+            Err(Mistake::NoChange) if !run.unsealed().is_empty() => Ok(Vec::new()),
+            other => other,
+        }
+    }
+
+    /// Whether the same options gave the last `count` amendments of the list.
+    pub fn repeats_last(&self, run: &Forecast, count: usize) -> bool {
         let is_same = |new: &Amendment, old: &Amendment| {
             let is_dated = self.from == Some(new.from.0) && !matches!(new.change, Change::Withdraw(_));
             new.change == old.change && if is_dated { new.from == old.from } else { new.from >= old.from }
         };
-        let repeats_last = |count: usize| {
-            let (before, last) = run.list.split_at(run.list.len() - count);
-            let again = self.amendments(&Forecast { list: before.into(), ..*run }).unwrap_or_default();
-            again.len() == count && again.iter().zip(last).all(|(new, old)| is_same(new, old))
-        };
-        match self.amendments(run) {
-            _ if (1..=run.unsealed().len()).any(repeats_last) => Ok(Vec::new()),
-            Err(Mistake::NoChange) if !run.unsealed().is_empty() => Ok(Vec::new()),
-            other => other,
-        }
+        let (before, last) = run.list.split_at(run.list.len() - count);
+        let again = self.amendments(&Forecast { list: before.into(), ..*run }).unwrap_or_default();
+        again.len() == count && again.iter().zip(last).all(|(new, old)| is_same(new, old))
     }
 
     /// What is to be signed. That is nothing if no change was asked for.
