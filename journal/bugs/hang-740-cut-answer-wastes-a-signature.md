@@ -13,8 +13,8 @@ Since [HOLE 617](hole-617-offline-recovery-forgets-revocations.md) an answer has
 
 ## Fix
 
-It goes on waiting if a line is neither a whole answer nor a file with one. A long answer must still be given as a file, as the guide says.
+At a terminal it goes on waiting if a line is neither a whole answer nor a file with one. A long answer must still be given as a file, as the guide says.
 
 ## Tests
 
-`an_answer_that_a_terminal_has_cut_short_can_be_given_again_as_a_file`, in `crates/cli/tests/organiser/amendments.rs`.
+`an_answer_that_a_terminal_has_cut_short_can_be_given_again_as_a_file`, in `crates/cli/src/orders.rs`.

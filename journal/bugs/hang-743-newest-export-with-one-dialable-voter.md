@@ -5,11 +5,11 @@
 ## How it showed
 
 An independent test of this release's fixes found it. Five peers closed two epochs a second, and only the first could be dialled, through a proxy that added 30 ms each way.
-Each `export --newest` waited 45 s, and said that no peer had sent a sound state. aca1f257 exports there.
+Three of five runs of `export --newest` waited 45 s, and said that no peer had sent a sound state. With aca1f257 all five took about 5 s.
 
 ## Cause
 
-A fix for [HOLE 3](hole-03-one-member-replaces-the-weights.md) had it take only the anchored head, or a state that two voters hold. A command hears only from peers that it can dial, and the one peer's state was always beyond the head.
+A fix for [HOLE 3](hole-03-one-member-replaces-the-weights.md) had it take only the anchored head, or a state that two voters hold. A command hears only from peers that it can dial, and the one peer's state was nearly always beyond the head.
 
 ## Fix
 

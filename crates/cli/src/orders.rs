@@ -3,7 +3,7 @@
 mod spare;
 
 use std::collections::BTreeMap;
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -460,7 +460,7 @@ impl Options {
         if self.offline {
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
-            return Ok(Some(visit.meanwhile(read_answer)??.trim().into()));
+            return Ok(Some(visit.meanwhile(|| read_answer(io::stdin().is_terminal(), read_line))??.trim().into()));
         }
         if !self.yes {
             visit.meanwhile(confirm)??;
@@ -709,9 +709,10 @@ pub fn agrees(question: &str) -> bool {
 }
 
 /// Asks again if what is typed cannot be read. The answer fits only this request, and a terminal cuts a long line short.
-fn read_answer() -> io::Result<String> {
+fn read_answer(is_terminal: bool, mut read_line: impl FnMut() -> io::Result<String>) -> io::Result<String> {
     let mut line = read_line()?;
-    while !line.trim().is_empty()
+    while is_terminal
+        && !line.trim().is_empty()
         && let Err(TextError::Mistyped(_) | TextError::NoFile(_)) = text_or_file::<Approval>(line.trim())
     {
         eprintln!(
@@ -730,4 +731,22 @@ fn read_answer() -> io::Result<String> {
 fn read_line() -> io::Result<String> {
     let mut line = String::new();
     io::stdin().read_line(&mut line).map(|_| line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_answer_that_a_terminal_has_cut_short_can_be_given_again_as_a_file() {
+        let taken = |is_terminal, lines: &[&str]| {
+            let mut lines = lines.iter().copied();
+            read_answer(is_terminal, || Ok(lines.next().unwrap_or_default().into())).unwrap()
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let (cut, file) = ("swarmstep_approval_2633db", file.path().to_str().unwrap());
+        assert_eq!(taken(true, &[cut, "\n", "no-such-file", file]), file);
+        assert_eq!(taken(true, &[cut]), cut);
+        assert_eq!(taken(false, &[cut, file]), cut);
+    }
 }

@@ -432,19 +432,6 @@ fn a_part_of_what_was_never_pasted_does_not_take_the_rest_along() {
 }
 
 #[test]
-fn an_answer_that_a_terminal_has_cut_short_can_be_given_again_as_a_file() {
-    let (run, first) = Run::begin("");
-    name_in_office(&run, &first);
-    let outcome = answering(&run, "amend --dir first --offline --pause", "swarmstep_request_", |request| {
-        let said = run.succeed(&format!("sign {request} --dir office --yes"));
-        let answer = said.lines().last().unwrap();
-        std::fs::write(run.path("answer"), answer).unwrap();
-        format!("{}\nno-such-file\nanswer", &answer[..60])
-    });
-    assert!(outcome.succeeded && outcome.said.contains("and is paused"), "{}", outcome.said);
-}
-
-#[test]
 fn a_backup_asks_before_its_order_gives_up_amendments_that_nothing_in_reach_has() {
     let (run, [first, ada, ben], trainer, _) = swarm("");
     name_in_office(&run, &first);
