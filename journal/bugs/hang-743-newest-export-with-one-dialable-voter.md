@@ -5,7 +5,7 @@
 ## How it showed
 
 An independent test of this release's fixes found it. Five peers closed two epochs a second, and only the first could be dialled, through a proxy that added 30 ms each way.
-Three of five runs of `export --newest` waited 45 s, and said that no peer had sent a sound state. With aca1f257 all five took about 5 s.
+In two swarms of three, five of ten runs of `export --newest` waited 45 s, and said that no peer had sent a sound state. With aca1f257 five of five took about 5 s.
 
 ## Cause
 
