@@ -442,6 +442,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 702](late-702-slow-rank-taken-for-a-deadlock.md) | a slow rank that had sent more than another was taken for a deadlock | fixed |
 | [LATE 703](late-703-factor-equals-the-ranks.md) | a loss was refused if a factor in it equalled the number of ranks | fixed |
 | [LATE 706](late-706-look-taken-for-clipping.md) | a look at one layer's gradient was taken for clipping | fixed |
+| [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |
 
 ## The checks themselves
 

@@ -28,7 +28,6 @@ Seals are followed as before. What is guarded is the three ways in which a peer 
   [history.md](../../docs/history.md#whose-state) says how many are enough.
 - **A copy of a checkpoint** is stored only if it is anchored, or the peer's own state descends from it by hash.
 
-A peer with no vote does without witnesses only once a voter has spoken to it directly. Until then the voters' silence may be the member's doing.
 While there is a quorum of four voters or more, `export --newest` takes only the anchored head, or a state that two voters say they hold.
 If it reaches just one voter it [takes that one's word](hang-743-newest-export-with-one-dialable-voter.md), and if it reaches none it is unguarded.
 
@@ -44,14 +43,14 @@ an anchor from states that pass. Meanwhile they stay away from branches that do 
 
 `crates/protocol/tests/hostile/sieges.rs`: the first two ways on ten seeds, and eight sieges of a minute on three seeds each, after which the swarm must save again. All ten fail
 with the guard off and the check of the update taken out. Three more tests there guard against hangs. Large states, which are stepped in place, were not attacked.
-`a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_that_has_met_only_it` and the two tests in `crates/protocol/src/client/tests/witnesses.rs` failed before their rules.
+The two tests in `crates/protocol/src/client/tests/witnesses.rs` failed before their rule.
 
 ## Cost
 
 One new message (wire 17). A download of the newest state waits for the next anchor, about a second. With no fresh anchor, six voters are asked each second, and it waits up to 2 s for their answers.
 Once an anchor is 12 s old, the voters all ask each other every second, until there is another or they have been out of touch for 10 s.
 After a cut of under 24 s, a branch that no voter was on loses to the voters', however long it is. On the smaller side of a cut, a download may wait until the anchor is stale.
-A peer that has never met a voter downloads only anchored states. With one voter in reach, `export --newest` waits for the newest state's anchor.
+With one voter in reach, `export --newest` waits for the newest state's anchor.
 
 Simulated epochs an hour, one run each, at cc74701 and with the first draft of the rule: partition-heal 163.8 and 163.8, death-mid-round 262.0 and 261.8, village 182.9 and 182.6, five-donors 230.9 and 231.1.
 Of 200 storms with every added fault the same two failed before and after, and of 200 with wrong steps none.
@@ -81,6 +80,8 @@ The same holds for the address in a hail, so no member can forge or replay one f
   can anchor a head that they have all left, and then nobody has its state. Two other fixes were tried, and are told of below.
 - **Any member can still lead peers into a round of its own**, stall the run, and seal updates within the limit there, which they apply ([HOLE 11](hole-11-lies-within-the-limits.md)). The expected failures are
   `a_visitor_that_is_first_with_a_true_seal_cannot_make_a_peer_follow_its_own` and `a_peers_host_cannot_lure_it_into_a_round_of_its_own_and_seal_there`.
+- **A newcomer that has met only the member adopts its weights** once the anchor is stale. A rule against that [stranded honest peers](late-760-straggler-that-has-met-no-voter.md), and was undone.
+  The expected failure is `a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_that_has_met_only_it`.
 - Read from the code, and not tried: nothing is guarded with fewer than four voters, or once the anchor is stale if fewer than two honest voters can be dialled, or for a newcomer that has met one voter
   and no second, or whose link the member keeps so full that their answers take over 2 s. A false seal uses up a state that is stepped in place. A voter that then goes back
   to an old state on its disk is no witness until the next anchor, and if two fifths do so the guard falls.

@@ -41,7 +41,6 @@ use crate::round::{Outcome, Round, Status};
 use crate::runtime::context::Context;
 use crate::runtime::detour::Detours;
 use crate::runtime::report_timer::ReportTimer;
-use crate::runtime::witnesses::Witnesses;
 use crate::storage::Checkpoints;
 use crate::training::formats::{self, Situation};
 use crate::training::{Task, Training};
@@ -206,7 +205,6 @@ impl Peer {
             Event::Received { from, message, payload } if from != self.cx.me.id => {
                 self.cx.heard(from);
                 Detours::on_direct(&mut self.cx, from, Some(&message));
-                Witnesses::on_direct(&mut self.cx, from);
                 self.mend_interruptions();
                 self.on_received(from, message, payload);
             }

@@ -117,7 +117,7 @@ impl Replica {
         if self.is_anchored(cx, seal) || self.has_witnesses(cx, seal) {
             self.origin.pass(cx.now, self.chain.up_to(seal.hash()));
             self.origin.is_witnessed = true;
-        } else if cx.witnesses.guard(cx) == Some(Guard::Off) && cx.witnesses.may_do_without(cx, self.has_announced()) {
+        } else if cx.witnesses.guard(cx) == Some(Guard::Off) {
             self.origin.begin_at(cx.now, seal);
         } else {
             self.origin.doubted_since.get_or_insert(cx.now);

@@ -57,8 +57,6 @@ pub(crate) struct Witnesses {
     asked: Option<(Time, Time)>,
     /// Whom it last asked.
     awaited: Vec<PeerId>,
-    /// When a voter first spoke to it directly. Until then it may have met only a member that keeps them from it.
-    met_voter_at: Option<Time>,
 }
 
 impl Witnesses {
@@ -68,21 +66,6 @@ impl Witnesses {
             cx.witnesses.said.insert(from.key, (cx.now, testimony));
             cx.wake_soon();
         }
-    }
-
-    /// Notes a message that came over its sender's own connection.
-    pub fn on_direct(cx: &mut Context, from: PeerId) {
-        if cx.witnesses.met_voter_at.is_none() && cx.anchors.voters().get(&from.key).is_some() {
-            cx.witnesses.met_voter_at = Some(cx.now);
-        }
-    }
-
-    /// Whether the voters' silence shows that they have no quorum. A peer that `has_answered` adopts a state at once,
-    /// so the first voter that it meets is given time to lead it to the others.
-    pub fn may_do_without(&self, cx: &Context, has_answered: bool) -> bool {
-        let voters = cx.anchors.voters();
-        let has_met_one = self.met_voter_at.is_some_and(|at| !has_answered || cx.now - at >= IN_TOUCH_FOR);
-        has_met_one || voters.get(&cx.me.id.key).is_some() || voters.are_few() || cx.charter.go_on_alone
     }
 
     /// Notes where a peer has itself said that it listens, if it is a voter. A member can keep that out of every roster,
@@ -95,7 +78,7 @@ impl Witnesses {
 
     /// An order names voters who have not stayed in touch with these.
     pub fn on_order(&mut self) {
-        *self = Self { met_voter_at: self.met_voter_at, ..Self::default() };
+        *self = Self::default();
     }
 
     /// What the other voters have said, and whether that was just now.
