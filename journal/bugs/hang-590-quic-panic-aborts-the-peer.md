@@ -26,6 +26,6 @@ In `crates/node/src/net/tests/quic_panics.rs`, a socket panics under each of the
 
 ## Cost
 
-Each poll of a task takes about 5 µs more, as measured by itself on a loaded Linux machine. The effect on throughput was not measured.
+Each poll of a task takes about 5 µs more, as measured by itself on a loaded Linux machine. Four downloads of 537 MB between namespaces cost the donor 2.3 to 2.7 s of processor time each, for 2.1 to 2.4 s at aca1f257, and the newcomer likewise.
 After a panic the peer has no QUIC and punches no holes until its process is restarted, and keeps the UDP port and those connections' buffers. So the two settings stay.
 A second panic within the very call that has panicked would still abort. A peer of `lab run` still exits on any panic, so that the lab finds them.

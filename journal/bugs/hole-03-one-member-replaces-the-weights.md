@@ -50,7 +50,6 @@ The two tests in `crates/protocol/src/client/tests/witnesses.rs` failed before t
 One new message (wire 17). A download of the newest state waits for the next anchor, about a second. With no fresh anchor, six voters are asked each second, and it waits up to 2 s for their answers.
 Once an anchor is 12 s old, the voters all ask each other every second, until there is another or they have been out of touch for 10 s.
 After a cut of under 24 s, a branch that no voter was on loses to the voters', however long it is. On the smaller side of a cut, a download may wait until the anchor is stale.
-With one voter in reach, `export --newest` waits for the newest state's anchor.
 
 Simulated epochs an hour, one run each, at cc74701 and with the first draft of the rule: partition-heal 163.8 and 163.8, death-mid-round 262.0 and 261.8, village 182.9 and 182.6, five-donors 230.9 and 231.1.
 Of 200 storms with every added fault the same two failed before and after, and of 200 with wrong steps none.

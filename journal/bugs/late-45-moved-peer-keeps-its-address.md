@@ -34,7 +34,8 @@ They are in `crates/node/src/net/tests/moves.rs`. Three failed before: `a_peer_m
 A tester at 4fb538e moved the only dialable peer again and again: twice within 14 s, while it was paused, and behind a router that can be dialled from inside.
 It announced the right address within about 25 s each time, except with a second peer in its house, where the old one was still announced after 84 s and 144 s.
 `a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has_lasted` and `without_hairpinning_a_peer_takes_the_address_at_which_two_volunteers_have_called` failed before the last two rules.
-Those were tested with relays for addresses, and not in network namespaces.
+In network namespaces, two moves beside a housemate were then announced after 25 s and 4 s. Without hairpinning five of six were, the slowest after 75 s.
+The other was not within 100 s, and we have not traced why. Training went on in all.
 
 ## Cost
 

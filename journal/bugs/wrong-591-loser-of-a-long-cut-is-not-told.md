@@ -18,7 +18,7 @@ All three now ask `Trail::kept_of` when two lineages have no branch in common. T
 ## Tests
 
 `the_floors_show_a_parting_that_the_lineage_has_forgotten`, in `crates/protocol/src/tests/lineage.rs`. The test after it shows that a peer which was only away is told of no loss.
-Both test only that rule. Its three users have no test, and the case has not been run again on real peers.
+Both test only that rule. Its three users have no test. The case was run again on real peers, with restarts of one peer and of four: all 20 epochs were told of and left the chart.
 
 ## Cost
 
