@@ -460,3 +460,4 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 10](check-10-silent-client-called-unbacked.md) | the check from outside called a peer unbacked whose client had not looked for 3 s | fixed |
 | [CHECK 100](check-100-false-alarms.md) | the lab's checker blames sound peers, or ends a run with a fork open | fixed |
 | [CHECK 572](check-572-loosened-tests.md) | fault tests were loosened after they had failed | **narrowed** |
+| [CHECK 674](check-674-killed-labs-port.md) | a lab took the port on which a killed lab's peer still listened | fixed |

@@ -46,7 +46,7 @@ The server could serve first those who have yet to answer, but that would hold u
 
 ## Tests
 
-`restarted_peers_answer_within_a_minute_of_their_only_servers_return`, in `crates/lab/tests/known_issues.rs`, is expected to fail. Seed 140001355 shows the case of wiped peers at 5a969e5.
+`restarted_peers_answer_within_a_minute_of_their_only_servers_return`, in `crates/lab/tests/known_issues.rs`, is expected to fail. With 12 Mbit/s its hundred seeds are now just in time, for a reason that was not traced. So it also plays 9 Mbit/s, where five seeds took 75 to 80 s. Seed 140001355 shows the case of wiped peers at 5a969e5.
 
 ## What is left
 

@@ -66,4 +66,4 @@ Seals wait while the peer catches up: the test's plays close 16 epochs in place 
 ## What is left
 
 The checker allows 10 s once a disk has room, since the peer should have followed in private. Beside a full uplink it cannot, and must download a state first. With the disk full for 60 to 110 s, 20 plays took up to 26 s.
-To be in time, seals would have to wait for a broken disk. The expected failure is `a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_has_room`, in `crates/lab/tests/known_issues.rs`.
+To be in time, seals would have to wait for a broken disk. The expected failure is `a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_has_room`, in `crates/lab/tests/known_issues.rs`. Whether a play is late depends on when the disk gets room, so it plays three lengths of the fault.

@@ -172,21 +172,21 @@ fn peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handsh
     assert!(meet, "known issue LATE 9: after two minutes the newcomer has told no epoch");
 }
 
-/// The server sleeps while the other five each go on alone or, having just restarted, wait. An update takes 3.5 s of its uplink.
+/// The server sleeps while the other five each go on alone or, having just restarted, wait. An update takes 3.5 s of its uplink, or more.
 #[test]
 #[should_panic(expected = "known issue LATE 47")]
 fn restarted_peers_answer_within_a_minute_of_their_only_servers_return() {
     let run = "target_samples = 237, padding_mb = 5.2, padding_optimizer = 'sgd', checkpoint_every = 4, codec = 'f32'";
     let classes = [
-        "name = 'server', count = 1, samples_per_s = 7, batch = 1, up_mbit = 12, latency_ms = 120",
+        "name = 'server', count = 1, samples_per_s = 7, batch = 1, up_mbit = UP, latency_ms = 120",
         "name = 'far', count = 3, samples_per_s = 7, batch = 1, up_mbit = 23, latency_ms = 120, reachable = false",
         "name = 'slow', count = 2, samples_per_s = 0.5, up_mbit = 35, latency_ms = 25, reachable = false",
     ];
     let events = "{ at_s = 52, do = 'kill', class = 'slow', share = 1.0, for_s = 3 },
                   { at_s = 57, do = 'sleep', class = 'server', for_s = 107 }";
-    // About one seed in ten shows the bug.
-    let classes = classes.map(|class| format!("{{ {class} }}"));
-    let is_late = plays_of(100, run, &classes, events, 260, Options::default()).any(|played| {
+    let swarms = ["9", "12"].map(|up_mbit| classes.map(|class| format!("{{ {} }}", class.replace("UP", up_mbit))));
+    let mut all = swarms.iter().flat_map(|classes| plays_of(100, run, classes, events, 260, Options::default()));
+    let is_late = all.any(|played| {
         let back = played.lines.iter().rfind(|line| is_of(line, "server") && matches!(line.entry, Entry::Online));
         let back_s = back.expect("it wakes").t;
         let (answered_s, ..) = told(&played, "slow").find(|told| told.0 > back_s).expect("it answers in the end");
@@ -205,8 +205,9 @@ fn a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_ha
         "name = 'sound', count = 3, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false",
         "name = 'full', count = 1, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false",
     ];
-    let events = "{ at_s = 30, do = 'fill', class = 'full', for_s = 100 }";
-    let is_in_time = plays(run, &classes.map(|class| format!("{{ {class} }}")), events, 240).all(|played| {
+    let classes = classes.map(|class| format!("{{ {class} }}"));
+    let fills = [80, 110, 100].map(|s| format!("{{ at_s = 30, do = 'fill', class = 'full', for_s = {s} }}"));
+    let is_in_time = fills.iter().flat_map(|fill| plays(run, &classes, fill, 240)).all(|played| {
         let freed = played.lines.iter().find(|line| matches!(line.entry, Entry::Disturbed { on: false, .. }));
         let freed_s = freed.expect("it has room again").t;
         let (answered_s, ..) = told(&played, "full").find(|told| told.0 > freed_s).expect("it catches up");

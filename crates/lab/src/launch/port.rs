@@ -34,7 +34,20 @@ impl Port {
     }
 
     fn hold(number: u16) -> io::Result<Self> {
+        // The peers of a lab that was killed listen for a moment longer, each at its own address.
+        drop(TcpListener::bind((Ipv4Addr::UNSPECIFIED, number))?);
         let held = TcpListener::bind((Ipv4Addr::LOCALHOST, number))?;
         Ok(Self { number: held.local_addr()?.port(), _held: held })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_is_not_free_while_a_killed_labs_peer_listens_on_it() {
+        let peer = TcpListener::bind((Ipv4Addr::new(127, 0, 0, 2), 0)).unwrap();
+        assert!(Port::hold(peer.local_addr().unwrap().port()).is_err());
     }
 }
