@@ -46,3 +46,7 @@ A cross-entropy times `mask.mean()` is [WRONG 642](wrong-642-mean-times-its-shar
 ## Tests
 
 `python/tests/test_known_issues.py` has an expected failure for each row but the graph's.
+
+## Cost
+
+Watching for clipping and products makes steps slower on a processor. In one run each, on a busy machine, a step of a model with 304 tiny tensors took 104 ms where it took 51 at aca1f257, and one of distillation 165 ms where it took 114.
