@@ -104,6 +104,7 @@ The cost is [HANG 420](hang-420-restart-awaits-a-claim.md).
 - **A voter in doubt still trains,** so that a reboot stops nobody's work. On a snapshot the first answers beside it lack what was saved. They are not backed.
   None of that is saved, and the two logs conflict until `recover --force`. The expected failure is in `snapshots.rs`. To hold it back would stop every small run at each restart of its first peer, until a person came.
 - **A snapshot with its memory** is free of doubt.
+- **A used warrant may still end a doubt, by reading.** A leader sends each warrant to those who have yet to write it, and so to itself, and `Peer::on_delivered` takes its own word for the organiser's. Four real runs with two voters did not show it.
 - A run at protocol 3000 has no doubt until it is upgraded.
 
 **A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot
