@@ -1,6 +1,6 @@
 # WRONG 720: a restart took sound epochs out of a volunteer's counts, and out of `audit` and `credit`
 
-**Fixed.**
+**Narrowed.** What is left needs a stored state of a branch that lost.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ A start logs the seal of the stored state. The ledger and the audit took any sea
 
 ## Fix
 
-After a start, the ledger takes no seal below the epoch at which it was. The audit does not go back to an earlier epoch's seal that was logged before, or that is older than the lineage remembers.
+After a start, the ledger takes no seal below the epoch at which it was. The audit does not go back to an earlier epoch's seal that is older than the lineage remembers.
 
 ## Tests
 
@@ -22,3 +22,8 @@ After a start, the ledger takes no seal below the epoch at which it was. The aud
 ## Cost
 
 A restarted peer whose branch has lost shows that until it is at its old epoch on the winning one, whose earlier epochs it leaves out as missed. Counts that were wiped do not come back. `audit` still has them.
+
+## What is left
+
+After a restart from a state of a lost branch, `audit` and `credit` show that branch until the peer has logged a seal of the winning one. **No test reproduces it.**
+Passing over every seal that was logged before mends that, but then a peer that really goes back to a branch is misread, and `two_halves_both_train_and_then_become_one` fails. The log would have to mark a start.

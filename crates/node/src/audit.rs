@@ -118,10 +118,10 @@ impl Audit {
                 other => other.into(),
             })?;
             let seal = signed.check(unchecked, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
-            let was_logged = seals.insert(seal.hash(), seal.clone()).is_some();
+            seals.insert(seal.hash(), seal.clone());
             // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
-            // That state may be of a lost branch, or older than both the log and the tip's lineage.
-            let is_replayed = seal.epoch < tip.epoch && (was_logged || !tip.lineage.reaches_back_to(seal.epoch));
+            // That state may be older than the tip's lineage.
+            let is_replayed = seal.epoch < tip.epoch && !tip.lineage.reaches_back_to(seal.epoch);
             if !is_replayed && !tip.descends_from(seal.rank()) {
                 tip = seal;
             }
