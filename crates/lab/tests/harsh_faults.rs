@@ -68,7 +68,11 @@ fn longest_stop_s(hung: usize, staleness: u8) -> f64 {
         Vec::from_iter(classes).join(", ")
     );
     let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
-    assert!(played.report.passed() && played.report.events_missed.is_empty(), "{}", played.report);
+    assert!(
+        played.report.passed_but_for(&["LIMIT 570"]) && played.report.events_missed.is_empty(),
+        "{}",
+        played.report
+    );
     let seals = played.lines.iter().filter(|line| matches!(line.entry, Entry::Sealed(_)));
     let times_s: Vec<f64> = seals.map(|line| line.t).chain([220.0]).collect();
     times_s.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max)

@@ -148,7 +148,10 @@ fn lost_at_s(lines: &[Line], history: &History, until_s: f64, has_it: impl Fn(Di
                 have_had_it.insert(peer);
                 lost_at_s = None;
             }
-            Entry::Stored { epoch, state } if history.checkpoint(epoch, state).is_some_and(&has_it) => lost_at_s = None,
+            Entry::Stored { epoch, state } if history.checkpoint(epoch, state).is_some_and(&has_it) => {
+                have_had_it.insert(peer);
+                lost_at_s = None;
+            }
             _ => {}
         }
     }

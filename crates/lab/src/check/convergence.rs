@@ -241,7 +241,8 @@ impl<'a> Swarm<'a> {
             // No lab event raises a mark above what was sealed, and only a disk that hangs keeps a file from being read twice.
             Wait::Mark => false,
             Wait::Disk => {
-                members.iter().any(|name| self.peers[name].wait == Some(wait) && !self.peers[name].has_room(t))
+                let waiting = || members.iter().map(|name| &self.peers[name]).filter(|peer| peer.wait == Some(wait));
+                waiting().next().is_some() && waiting().all(|peer| peer.writes.hang())
             }
             Wait::State => self.holdings.lack_state(members),
             Wait::Backed => self.holdings.lack_backed(members),

@@ -70,12 +70,13 @@ impl Excuse {
             Self::AwaitsClaim => KnownIssue("HANG 420"),
             Self::Forked | Self::ConfirmedUnaware => KnownIssue("LOST 7"),
             Self::BlackoutLoss | Self::VotersRestarted => KnownIssue("LOST 19"),
+            Self::CannotMark => KnownIssue("LIMIT 570"),
             Self::CopyJustLost => KnownIssue("CHECK 2"),
             Self::NoState | Self::NoBackedState => Proof("LIMIT 1"),
             Self::NoQuorum | Self::VotersAway => Proof("LIMIT 3"),
             Self::ThinLink => Proof("LIMIT 4"),
             Self::NoAddress => Proof("LIMIT 5"),
-            Self::CannotMark | Self::EpochForgotten => Proof("LIMIT 570"),
+            Self::EpochForgotten => Proof("LIMIT 570"),
             Self::GivenUpByOrder => Proof("LIMIT 571"),
         }
     }

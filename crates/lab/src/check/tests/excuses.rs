@@ -4,6 +4,7 @@ use super::convergence::{leave_r_behind, link};
 use super::history::{FIVE, add_order, ask_at_end, blackout, end, five, go_on, skip, unbacked};
 use super::*;
 use crate::record::Wait;
+use crate::scenario::Deed;
 
 /// The excuses that a record needs, which must break no promise.
 #[track_caller]
@@ -134,7 +135,7 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
         (two_voters_gone(Exit::Quit, Exit::Kill), Excuse::VotersNotReplaced, Some("HANG 4")),
         (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
         (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
-        (behind_on_a_full_disk(), Excuse::CannotMark, None),
+        (behind_on_a_full_disk(), Excuse::CannotMark, Some("LIMIT 570")),
         (saved_just_after_a_loss(), Excuse::CopyJustLost, Some("CHECK 2")),
     ] {
         assert_eq!((excuses(&script), excuse.known_issue()), (vec![excuse], issue));
@@ -148,6 +149,7 @@ fn a_record_fails_if_only_an_open_bug_excuses_it() {
         two_voters_gone(Exit::Quit, Exit::Kill),
         newcomer_whose_invitation_leads_nowhere(),
         blackout_whose_holder_stays_away(),
+        behind_on_a_full_disk(),
         saved_just_after_a_loss(),
     ] {
         let mut report = crate::report::tests::passing();
@@ -192,4 +194,26 @@ fn a_storm_fails_if_an_epoch_could_close_and_does_not() {
 fn the_record_shows_whether_a_leader_could_have_known_of_a_lost_copy() {
     let (_, used) = examine(&saved_just_after_a_loss().record());
     assert!(used.iter().all(|it| it.excuse.known_issue().is_none()), "known issue CHECK 2: neither blamed nor cleared");
+}
+
+#[test]
+fn a_saved_checkpoint_that_an_order_keeps_is_not_given_up_by_it() {
+    let mut script = five();
+    add_order(&mut script, 52.0, "a6", false);
+    let answer = skip(&mut script, 53.0, "c7", "a1", false);
+    script.all(54.0, FIVE, answer);
+    let (violations, used) = examine(&script.record());
+    assert!(violations.iter().any(|it| it.evidence.contains("has abandoned")), "{violations:?}");
+    assert!(used.iter().all(|it| it.excuse != Excuse::GivenUpByOrder), "{used:?}");
+}
+
+#[test]
+fn a_wait_for_a_sound_disk_is_not_excused_by_another_that_hangs() {
+    let mut script = blackout(&FIVE[1..]);
+    script.add(52.5, "q", Entry::Disturbed { deed: Deed::Stall, on: true, samples_per_s: None });
+    script.all(53.0, &["q", "r"], Entry::Waiting { wait: Some(Wait::Disk) });
+    end(&mut script, 130.0);
+    let found = check(&script.record());
+    let blamed = found.iter().filter(|it| it.evidence.contains("waits for disk without cause"));
+    assert_eq!(Vec::from_iter(blamed.map(|it| it.peer.as_deref())), [Some("r")], "{found:?}");
 }

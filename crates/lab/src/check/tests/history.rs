@@ -454,18 +454,22 @@ fn a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update
 
 #[test]
 fn nor_need_it_beside_a_sleeper_that_never_had_that_update() {
-    let mut script = five();
-    script.add(51.0, "u", Entry::Offline { how: Exit::Sleep });
-    script.close(53.0, "b7", "a6", &FIVE[..4]);
-    add_anchor(&mut script, 53.5, signed_by(&FIVE[..4], anchor(4, "b7", "a2", FIVE)));
-    script.add(54.0, "p", Entry::ToldBacked { epoch: 7, seal: seal("b7") });
-    script.all(55.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
-    script.all(56.0, FIVE, Entry::Online);
-    add_anchor(&mut script, 57.0, anchor(5, "b7", "a2", FIVE));
-    script.close(60.0, "a7", "a6", FIVE);
-    add_anchor(&mut script, 60.5, anchor(6, "a7", "a2", FIVE));
-    script.close(70.0, "a8", "a7", FIVE);
-    assert!(!check(&script.record()).iter().any(|it| it.evidence.contains("though voter u ran")));
+    let is_blamed = |had: Option<Entry>| {
+        let mut script = five();
+        script.close(53.0, "b7", "a6", &FIVE[..4]);
+        had.into_iter().for_each(|entry| script.add(53.2, "u", entry));
+        script.add(53.3, "u", Entry::Offline { how: Exit::Sleep });
+        add_anchor(&mut script, 53.5, signed_by(&FIVE[..4], anchor(4, "b7", "a2", FIVE)));
+        script.add(54.0, "p", Entry::ToldBacked { epoch: 7, seal: seal("b7") });
+        script.all(55.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
+        script.all(56.0, FIVE, Entry::Online);
+        add_anchor(&mut script, 57.0, anchor(5, "b7", "a2", FIVE));
+        script.close(60.0, "a7", "a6", FIVE);
+        add_anchor(&mut script, 60.5, anchor(6, "a7", "a2", FIVE));
+        script.close(70.0, "a8", "a7", FIVE);
+        check(&script.record()).iter().any(|it| it.evidence.contains("though voter u ran"))
+    };
+    assert_eq!([None, Some(caught_up("b7")), Some(stored("b7"))].map(is_blamed), [false, true, true]);
 }
 
 #[test]
