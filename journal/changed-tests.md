@@ -679,3 +679,51 @@ The same model then read the changes up to f8ebb4cd, and refused one in part.
 | `test_batches_that_were_drawn_ahead…` expects two of three batches back | It demanded the return of the batch at which a loop may have failed | Still exact, for the new rule | Accepted |
 | `test_shards_are_signed_only_if…` names an old index's tokenizer by a relative path, and has one more case | It missed a regression | All assertions stay. An absolute path is no longer tried | Accepted, with that gap |
 | `halt_now` takes a list. Two tests assert more, and `test_hidden_counts.py` has more cases | They were not | Yes | Accepted |
+
+## Since aca1f257
+
+These are the verdicts of a model that wrote none of the changes, and went by the diff.
+
+### The checker and the simulator
+
+| change | was the old test wrong? | was the new one as strict? |
+| --- | --- | --- |
+| A run that only an open bug excuses has not passed, and exits with 3 | Yes: it passed | Stricter. Its expected failure now asks for the report's verdict, which is what tests and scripts go by |
+| Tests name such bugs with `passed_but_for` | No | Yes: `passed` used to accept every excuse. But a shared helper lets all its callers meet those bugs, also those that need not |
+| `cannot_mark` becomes a proof, LIMIT 570, and leaves that expected failure | No | No. A peer could tell epochs that a quorum remembers, so the argument fails. It is an open bug again, and back in that test |
+| `epoch_forgotten` and `given_up_by_order` rest on LIMIT 570 and 571 | They had no ground | Yes: both passed before. The first holds only for designs that tell epochs with no quorum. The second holds for the order, but not for the state that the command chose. [Their page](bugs/no-complete-fix.md) now says so |
+| A peer has 10 s to take a skip (CHECK 100) | Yes: one seal counted as several epochs | Yes. Only a peer on that skip's parent gets them, and one that takes longer is blamed |
+| A waiting peer has 10 s after the anchor that ends its cause | Yes: it needs time to hear of that | Yes. The cause must have held until that anchor. Such a wait is counted under no excuse |
+| A sleeper that never had an update does not keep it through a blackout | Yes | No: one that had stored it and told nothing was let off too. Now it is blamed |
+| The simulated organiser ends a fork that comes after a recovery | Yes: only an order ends one | Yes. The fork is judged as before, and the run fails by LOST 7. It has no test of its own |
+| A wait for the disk can have a cause (LATE 11) | Yes: a disk that hangs is one | No. A full disk counted too, and one peer's disk excused all who waited. Now each must hang |
+| An epoch must close in a storm too | A new rule | Stricter |
+| The simulated step has its measured cost again | Yes: it had been put back to pass a test | Yes |
+
+### Tests
+
+| change | was the old test wrong? | was the new one as strict? |
+| --- | --- | --- |
+| HANG 33's cut ends with late letters or with closed connections, after seed 80 had failed | Yes: no driver loses letters on a connection that stays open | Yes: the same seeds and minute, both ways. Without the fix seed 31 fails both ways, and so do 21 of 400 plays of seeds 0 to 199 |
+| LATE 57's test ticks | Yes: a process that never ticks promises less for that alone | Yes: the same assertion, which fails without the fix |
+| Expected failures of HANG 2, 37 and 510, LATE 1, 10, 11, 45 and 113, and LOST 27 become tests | No | Yes: the same assertions. LOST 27's has a second size of disk |
+| A full holder's loss of at most a hundred updates is played on a disk that another program fills | Yes: it demanded a loss that is gone | Yes. The old plays must now lose one epoch at most |
+| A holder in `left_branches.rs` gets room for 100 states, and not unlimited room | In part: unlimited room is never reported to the peer | Yes, for its assertions. A disk that stops reporting its room is no longer played there |
+| A peer without a vote is backed only once the restarted sole voter is claimed | Yes: it took a doubting voter's anchors for backing | Stricter on the answer. It now needs a person, which is HANG 420 |
+| The hostile rig asks before it gives a warrant, and the training rig calls `count_lost` | No | Yes: both follow the real caller |
+| The sixth play among thin uplinks, the killed server's 11 s and the codes' 100 steps are back | They had been loosened | Stricter. The last two are expected failures |
+| HOLE 14's expected failure demands a refusal, and not a good invitation | Yes: that backup cannot know which is good | Yes: nothing may be printed |
+| Tests of backups give `--vouch` | They did what is now refused | Yes: their assertions stand, and the refusals have tests |
+| A revocation that is too long has 800 lines, not 70 | Yes: the limit rose | Yes |
+| WRONG 541's script answers a refusal with `--pasted no` | It knew of no refusal | Yes: it tries without first, and judges the rates as before |
+| The model of random amendments has `--lr` hold the final rate after a cool-down | Yes: it had WRONG 484 built in | Yes: the same seeds and comparisons |
+| Five scripts leave `open_bugs.py` | Their cases are fixed | Yes: each has a test in CI. The scripts run only in `make bugs` |
+| Five expected failures of WRONG 60 become tests | No | Three demand the same refusal. Clipping in a hook and a compiled product demanded the exact update, and now a refusal: no wrong answer passes, but those loops do not train |
+| A lifted cap is read from a started peer, and not from `caps.json` | It fixed the file's form | Stricter |
+| The expected failures of LATE 47 and 48 play more swarms | They had stopped showing their bugs | Stricter: the old plays and limits stay |
+| Two new tests of HOLE 3 are turned round, as those parts of its fix are undone | No | No, but no looser than at aca1f257. The newcomer's is an expected failure. That of `export --newest` now demands that a lone voter is believed |
+
+### Tests that had not been seen to fail
+
+With their fixes undone, all in one build, these failed at their own assertions: the tests of LATE 8, 52, 56, 57, 113 and 573, of HANG 2's withheld sum, of a late `--decay none`,
+both of HANG 33, the three of CHECK 100 and two of CHECK 2. So did that of WRONG 591, which tests only the new function: no test fails if its callers stop calling it.

@@ -38,7 +38,7 @@ With any order releasing the holders again, the test of the new rule fails.
 
 - Every excuse names its open bug or its proof (`Excuse::ground`). A run that needs a bug's excuse has not passed, and `lab sim`, `run`, `sweep`, `merge` and `fuzz` exit with 3.
   A test that meets such a bug must name it (`Report::passed_but_for`). `a_record_fails_if_only_an_open_bug_excuses_it` was the expected failure.
-- `cannot_mark` rests on [LIMIT 570](no-complete-fix.md#limit-570-a-peer-remembers-only-what-its-disk-keeps). The record does not show whether that peer warned its user.
+- `cannot_mark` fails a run as expected, by [LIMIT 570](no-complete-fix.md#limit-570-a-peer-remembers-only-what-its-disk-keeps). The record does not show whether that peer warned its user.
 - `check/progress.rs` demands a seal two minutes after untouched peers have offered the target, or later on thin links. Its test is `a_storm_fails_if_an_epoch_could_close_and_does_not`.
 
 ## What is left
@@ -46,4 +46,5 @@ With any order releasing the holders again, the test of the new rule fails.
 - A checkpoint may be called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's word is on its way.
   But the record does not show when that word was sent, so such a run is neither blamed nor cleared. The expected failure is `the_record_shows_whether_a_leader_could_have_known_of_a_lost_copy`.
 - The rule for storms misses a stall in which the target is never offered, or in which faults keep touching the trainers.
+- `epoch_forgotten` lets a run pass, though a design that told only what a quorum remembers would not need it. `given_up_by_order` does so even if the order could have kept more.
 - The tests of fixed fuzz seeds accept seeds that fail as expected.

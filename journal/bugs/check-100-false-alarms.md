@@ -1,6 +1,6 @@
 # CHECK 100: the lab's checker blames sound peers, or ends a run with a fork open
 
-**Fixed.** Three rules no longer blame sound peers, and the lab's organiser ends a fork before the run ends. Nobody else has yet checked these changes.
+**Fixed.** Three rules no longer blame sound peers, and the lab's organiser ends a fork before the run ends. That is shown by unit tests and by one forked seed: the other seeds' records were not judged again. [Another model has checked these changes](../changed-tests.md#since-aca1f257).
 
 ## How it showed
 

@@ -12,7 +12,7 @@ Anything but `0` counted as on.
 
 ## Tests
 
-`test_limits_and_switches_outlast_trains_that_fail_until_they_are_set_again`, in `python/tests/test_volunteers_limits.py`.
+`test_limits_and_switches_outlast_trains_that_fail_until_they_are_set_again`, in `python/tests/test_volunteers_limits.py`. The finder's case with a mock router was not played again.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A peer that leaves stores its state whenever that fits (`Checkpoints::store_part
 
 ## Test
 
-`a_peer_that_leaves_stores_its_state_though_that_takes_the_last_room`, in `crates/protocol/src/storage/tests.rs`, failed before.
+`a_peer_that_leaves_stores_its_state_though_that_takes_the_last_room`, in `crates/protocol/src/storage/tests.rs`, failed before. The finder's case was not played again on real processes.
 
 ## Cost
 

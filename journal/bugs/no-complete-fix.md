@@ -1,6 +1,6 @@
 # LIMIT: what seems to have no complete fix
 
-**Open.** Each of these breaks a promise as it is worded. For 1 to 7 the argument is that no design could keep it; 8 to 11 follow from this design.
+**Open.** Each of these breaks a promise as it is worded. For 1 to 7 the argument is that no design could keep it; 8 to 11 and 570 follow from this design.
 
 The expected failures are in `crates/lab/tests/known_issues.rs`, marked "known issue LIMIT" with the number, unless another is named. LIMIT 1, 2 and 6
 are stated exactly in [the limits](../../docs/limits.md#limits-of-any-system), and have passing tests.
@@ -84,14 +84,16 @@ So their first answer can lack what was saved meanwhile.
 
 ## LIMIT 570: a peer remembers only what its disk keeps
 
-A peer must never tell a lower epoch than before, through any restart. So it may tell none that it cannot first write down, and stays behind while its disk takes no writes.
-If the disk is emptied or put back, and all who know better are away, it has the same files and messages as in a run that never got further. It must answer as it would there.
+A peer must never tell a lower epoch than before, through any restart. Here only its own disk remembers that, which has two costs. Both follow from this design, and no other has been tried.
 
-The lab's excuses `cannot_mark` and `epoch_forgotten` rest on this.
+- It tells no epoch that it cannot first write down, so it stays behind while its disk takes no writes. It could instead tell those that a quorum remembers. The lab's `cannot_mark` fails a run as expected.
+- If the disk is emptied or put back, and all who know better are away, it has the same files and messages as in a run that never got further, and answers as it would there.
+  That holds for any system that tells epochs without a quorum, as LIMIT 8 has it. The lab's `epoch_forgotten` rests on this, and lets a run pass.
 
 ## LIMIT 571: the organiser orders a loss
 
 `rollback` and `recover --force` name the state to go on from. A history that obeys them cannot also descend from what was saved after that state. The lab's excuse `given_up_by_order` rests on this.
+It does not show that the command chose well: `recover --force` takes the best state in reach, and the checker does not judge that choice.
 
 ## What is left
 

@@ -17,7 +17,7 @@ The command notes in `final-order` that the delivery begins. If it ends in doubt
 
 ## Tests
 
-`an_order_whose_delivery_has_begun_cannot_be_abandoned`, in `crates/cli/tests/organiser/orders.rs`.
+`an_order_whose_delivery_has_begun_cannot_be_abandoned`, in `crates/cli/tests/organiser/orders.rs`. The case with a frozen peer was not played again.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # WRONG 618: `credit` counts undone epochs if its peer was off for two rollbacks
 
-**Fixed.** Epochs that a missed rollback may have undone are of unknown standing, and are not counted.
+**Fixed.** Epochs that a missed rollback may have undone are of unknown standing, and are not counted. That is shown for rollbacks only, by a script that CI does not run.
 
 ## How it showed
 

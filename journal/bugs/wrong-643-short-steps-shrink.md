@@ -1,6 +1,6 @@
 # WRONG 643: a short step shrank if the loop accumulated by hand
 
-**Fixed.** It counts as fully as a whole one.
+**Fixed.** It counts as fully as a whole one, once there has been a whole one. The finder's script has an earlier short step, and one of its updates is still 27% off.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # WRONG 725: `saved` fell below the checkpoint that a rollback went to
 
-**Fixed.**
+**Fixed.** That is, for peers that have run since the checkpoint was saved. One that has restarted can still say less.
 
 ## How it showed
 
