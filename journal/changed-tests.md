@@ -727,3 +727,11 @@ These are the verdicts of a model that wrote none of the changes, and went by th
 
 With their fixes undone, all in one build, these failed at their own assertions: the tests of LATE 8, 52, 56, 57, 113 and 573, of HANG 2's withheld sum, of a late `--decay none`,
 both of HANG 33, the three of CHECK 100 and two of CHECK 2. So did that of WRONG 591, which tests only the new function: no test fails if its callers stop calling it.
+
+### A second reading, and a later change
+
+A second model read the same changes, and refused one. Four of WRONG 60's five tests have other models and losses than the expected failures that they replace, and two allow 16 and 28 steps before the refusal, where they had 4.
+The old loops have yet to be put back. It also noted that any open bug's excuse now satisfies three expected failures of LATE 14 and 56.
+
+The real `holders-leave` now starts last, with its scenario and limits unchanged. Nobody else has reviewed that. It failed twice beside other builds and suites: its epochs took 2.0 and 2.8 s, so its checkpoint came late and its faults fell together.
+Side by side, two runs each of aca1f257 and of this version all took 1.7 s.

@@ -68,7 +68,7 @@ Wall time on four cores, from the lines that a peer logs under `RUST_LOG=swarmst
 
 - **Shards side by side** took the stage `drafting` from 1.8 to 1.2 s. Four threads on one matrix had been only twice as fast as one.
 - **Wide vectors** for peaks, norms and the subtraction took applying a step from 0.26 to 0.22 s, with the same bits. BLAKE3 hashes 6.9 GB/s on a core.
-- **The step is still charged double.** The commit "Charge the owners' step what real peers take to apply it" made it 0.25 s, and was reverted.
+- **The step was charged double in these runs.** The commit "Charge the owners' step what real peers take to apply it" made it 0.25 s, and was reverted. That charge is now back.
   With it, `epochs_close_on_time_though_keepers_keep_dropping_out` had an epoch of 65 s where 60 are allowed. That was not traced, and any change of timing may show it again.
 
 ## QUIC
