@@ -216,7 +216,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 640](wrong-640-all-ranks-count-weighs-on-each.md) | a sum over all ranks' tokens weighed once for each rank | fixed |
 | [WRONG 641](wrong-641-cleared-batches-count.md) | batches counted though `zero_grad()` had cleared their gradients | fixed |
 | [WRONG 642](wrong-642-mean-times-its-share.md) | a mean that the loop multiplied by its tokens weighed by them again | fixed |
-| [WRONG 643](wrong-643-short-steps-shrink.md) | a short step shrank if the loop accumulated by hand | fixed |
+| [WRONG 643](wrong-643-short-steps-shrink.md) | a short step shrank if the loop accumulated by hand | **narrowed** |
 | [WRONG 644](wrong-644-equal-counts-taken-for-a-total.md) | counts that were equal by chance were taken for their step's total | fixed |
 | [WRONG 647](wrong-647-overfit-batches-ignored.md) | Lightning's `overfit_batches` trained on all rows | fixed |
 | [WRONG 672](wrong-672-guide-rounds-an-export.md) | the guide's way of loading an export rounded the training away | fixed |
@@ -442,6 +442,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 702](late-702-slow-rank-taken-for-a-deadlock.md) | a slow rank that had sent more than another was taken for a deadlock | fixed |
 | [LATE 703](late-703-factor-equals-the-ranks.md) | a loss was refused if a factor in it equalled the number of ranks | fixed |
 | [LATE 706](late-706-look-taken-for-clipping.md) | a look at one layer's gradient was taken for clipping | fixed |
+| [HANG 880](hang-880-rank-ends-in-a-pause.md) | a paused job hangs after SIGTERM to rank 1 | **open** |
+| [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |
 | [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |
 
 ## The checks themselves

@@ -39,6 +39,7 @@ A cross-entropy times `mask.mean()` is [WRONG 642](wrong-642-mean-times-its-shar
 | the loop | cause | warned of? |
 | --- | --- | --- |
 | In a hook, between passes or beside `weight=`, it clips only row by row, or only tensors of under four values. Or it clips an activation's gradient | That looks like the sound edits. Activations are not watched | no |
+| It clips by value, and the gradient's values are all alike | That looks like one factor on a schedule. It is not refused in four steps | no |
 | It replays a graph from before the optimizer, of a mean over tokens, in a model with no `Embedding` | Autograd shows nothing of it, and most such models are sound | no |
 | It undoes a small edit through an array or a `.data` from before the optimizer | Only a full comparison at every step would show it | no |
 | Its loss adds means over different counts | A batch has one weight, and an exact gradient would need a sum for each term | yes |
@@ -46,6 +47,7 @@ A cross-entropy times `mask.mean()` is [WRONG 642](wrong-642-mean-times-its-shar
 ## Tests
 
 `python/tests/test_known_issues.py` has an expected failure for each row but the graph's.
+Two more demand the exact update of a loop that clips in a hook, and of a compiled product. Those loops are refused, and their steps before the refusal count.
 
 ## Cost
 

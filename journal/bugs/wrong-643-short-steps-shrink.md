@@ -1,6 +1,6 @@
 # WRONG 643: a short step shrank if the loop accumulated by hand
 
-**Fixed.** It counts as fully as a whole one, once there has been a whole one. The finder's script has an earlier short step, and one of its updates is still 27% off.
+**Narrowed.** It counts as fully as a whole one, once there has been a whole one. The finder's script has an earlier short step, and one of its updates is still 27% off.
 
 ## How it showed
 
@@ -18,6 +18,7 @@ Once a step of N batches has had each loss divided by N, a shorter one with that
 ## Tests
 
 `test_a_short_step_counts_as_fully_as_any_other`, in `python/tests/test_accumulation.py`, which failed before.
+`test_a_short_step_before_any_whole_one_counts_fully_too` is expected to fail. No fix for that has been tried.
 
 ## Cost
 

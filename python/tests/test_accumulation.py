@@ -180,3 +180,18 @@ def is_doubted(loss):
         loss(model(torch.randn(3, 3)), mask, 2 * mask.sum()).backward()
         optimizer.step(samples=3)
         return RankCounts().may_be_of_all([weigher.divisor] * 2)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 643: it counts as the loop made it")
+def test_a_short_step_before_any_whole_one_counts_fully_too(office):
+    model, reference, optimizer = begin(office, OwnCausal)
+    loader, size = batches(optimizer, 2), 2
+    while optimizer.epoch < 2:
+        for _ in range(size):
+            (entropy(model, next(loader)) / 4).backward()
+        optimizer.step(batches=size)
+        size = 4
+    try:
+        assert_matches(model, reference, optimizer, entropy)
+    except AssertionError as error:
+        raise KnownIssue("the first step has half its gradient") from error

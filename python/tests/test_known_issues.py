@@ -8,7 +8,8 @@ import transformers
 from runs import KnownIssue
 from swarmstep import WeightError, edits
 from test_hand_clipping import in_a_hook, train
-from test_tokens import batches, begin, bert, loss_of, replay
+from test_products import expect_refusal
+from test_tokens import INPUTS, LABELS, OwnCausal, batches, begin, bert, loss_of, replay
 
 pytestmark = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 60: it differs from one process")
 
@@ -18,14 +19,21 @@ def expect_equal(ours, one_process):
         raise KnownIssue("one process ends with other values")
 
 
-def train_and_compare(office, build, loss):
+def train_and_compare(office, build, loss, clip_norm=None, may_be_refused=False):
     model, reference, optimizer = begin(office, build)
+    if clip_norm:
+        model.table.weight.register_hook(lambda it: it * min(1, clip_norm / it.norm()))
     for rows in batches(optimizer):
         loss(model, rows).backward()
-        optimizer.step()
+        try:
+            optimizer.step()
+        except WeightError as error:
+            if not may_be_refused:
+                raise
+            raise KnownIssue("it is refused, and does not train") from error
         if optimizer.epoch >= 2:
             break
-    replay(reference, optimizer, optimizer.seals(), loss)
+    replay(reference, optimizer, optimizer.seals(), loss, clip_norm)
     expect_equal(model.parameters(), reference.parameters())
 
 
@@ -55,3 +63,28 @@ def test_a_small_edit_through_an_array_from_before_the_optimizer_costs_its_batch
         array[0, 1] = before
     if not any("they are restored" in str(it.message) for it in recwarn):
         raise KnownIssue("the edit is not noticed")
+
+
+def test_a_loop_that_clips_each_batch_in_a_hook_gets_the_clipped_mean(office):
+    train_and_compare(office, OwnCausal, loss_of, clip_norm=0.05, may_be_refused=True)
+
+
+def test_a_mean_over_tokens_that_compiled_code_writes_as_a_product_does_too(office):
+    @torch.compile(backend="aot_eager", fullgraph=True)
+    def product(scores, mask):
+        return (scores.square() * (mask / mask.sum())[..., None]).sum()
+
+    train_and_compare(
+        office,
+        OwnCausal,
+        lambda model, rows: product(model.table(INPUTS[rows]), LABELS[rows] >= 0),
+        may_be_refused=True,
+    )
+
+
+def test_clipping_what_autograd_returns_is_refused(office):
+    def differentiate(number):
+        [gradient] = torch.autograd.grad(model(torch.full((4, 3), float(number))).mean(), model.weight)
+        model.weight.grad = gradient.clamp(-0.01, 0.01)
+
+    expect_refusal(office, model := torch.nn.Linear(3, 3), differentiate)

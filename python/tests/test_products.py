@@ -5,6 +5,7 @@ import swarmstep
 import torch
 import transformers
 from dry_optimizer import DryOptimizer
+from runs import KnownIssue
 from test_tokens import INPUTS, SMALL
 from torch import nn
 from torch.nn.functional import cross_entropy
@@ -116,3 +117,30 @@ def test_a_layer_that_gives_one_number_has_no_weights_of_the_loss():
         for _ in range(4):
             nn.functional.mse_loss(model(torch.randn(1, 3).softmax(1)), torch.ones(1, 1)).backward()
             assert optimizer.step(samples=1) == 1
+
+
+def expect_refusal(office, model, differentiate):
+    office.init(model, target_samples=64)
+    optimizer = office.first(model)
+    with pytest.raises(swarmstep.WeightError):
+        for number in range(1, 5):
+            differentiate(number)
+            optimizer.step(samples=4)
+        raise KnownIssue("it is not refused")
+
+
+def test_a_count_that_keeps_its_dimensions_is_refused(office):
+    def differentiate(number):
+        mask = (torch.arange(12) < number).view(4, 3).float()
+        (model(torch.ones(4, 3)) * mask / mask.sum((0, 1), keepdim=True)).sum().backward()
+
+    expect_refusal(office, model := torch.nn.Linear(3, 3), differentiate)
+
+
+def test_a_ctc_models_sum_over_rows_is_refused(office):
+    def differentiate(_):
+        model(torch.randn(4, 4000), labels=INPUTS[:4, :3]).loss.backward()
+
+    sizes = {"intermediate_size": 8, "conv_dim": [8] * 7, "num_conv_pos_embedding_groups": 2}
+    model = transformers.Wav2Vec2ForCTC(transformers.Wav2Vec2Config(**SMALL, **sizes, ctc_loss_reduction="sum"))
+    expect_refusal(office, model.eval(), differentiate)
