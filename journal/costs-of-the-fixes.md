@@ -1,4 +1,22 @@
-# What the fixes since 5a969e5 cost
+# What the fixes cost
+
+## From 31daad28 to ca94f4d7
+
+A large swarm is as fast as before. A small one whose machines are switched off without a word, or whose first peer restarts, has less time to train or stops saving.
+That is the price of [LOST 7](bugs/lost-07-old-disks-vote.md)'s fix. All figures are from the simulator, one run each. Those of 31daad28 were recorded earlier, and not run again.
+
+| | 31daad28 | ca94f4d7 |
+| --- | --- | --- |
+| Epochs an hour in `swarmstep lab sim scenarios/lexicon-400m.toml --set seed=53002` | 216.6 | 219.2 |
+| The five friends of `crates/lab/tests/nights.rs` quit in good order: the share of their hours in which they train | 98.5% | 98.3% |
+| They switch off without a word | 98% | **75.1%** |
+| The first peer reboots each night, and nobody claims it | 75.3% | 75.3%, **and nothing is saved** |
+| Twelve go off and six to nine return: mornings of 15 with no training, unless `recover` is run | 1 [when first measured](nights.md) | **7** |
+
+At ca94f4d7, `make models` passed, and so did `make demo` in a fresh clone. Of the new fuzz seeds 420000000..420005000, 391 met a known issue that the checker names.
+One more failed, 420001189, by [LATE 54](bugs/late-54-three-untraced-waits.md).
+
+## From 5a969e5 to cf7f2a9
 
 Warrants, the steward, confirmations, weights, quotas and the screening of norms were not meant to change the rate. Epochs an hour, one run of each seed:
 

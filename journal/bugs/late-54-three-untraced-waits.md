@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The fuzzer found the first three among seeds 160000000..160004000, and we read their records at 5a969e5. The last two are from 31daad28. Each breaks promise 4.
+The fuzzer found the first three among seeds 160000000..160004000, and we read their records at 5a969e5. The two longest seeds are from 31daad28. Each breaks promise 4.
 
 | seed | added | the checker said | what the record shows |
 | --- | --- | --- | --- |
@@ -12,6 +12,7 @@ The fuzzer found the first three among seeds 160000000..160004000, and we read t
 | 160002956 | the same | waits for voters without cause | A hung disk came back full, and the minute began. When that was over there was no quorum, but peers said `voters` for 2 s more. They answered 1.1 s after the disk had room |
 | 160003809 | none | waits for newer_state without cause | Voters woke, and made one more anchor on the head of before their sleep. The swarm went on along another branch, and answered 62.9 s after their waking |
 | 7000100049 | `--one-state` | the same | Likewise, after a cut healed. The swarm trained meanwhile, and the one restarted peer answered after 63.9 s |
+| 420001189 | none | waits for newer_state without cause | At ca94f4d7. Voters anchored the old head again just after the last churn, and a restarted peer still waited 68.2 s after that churn |
 | 1500000100080 | all five | waits for votes without cause | Eleven hung disks came back at once. The next anchor took 21 s, where the checker allows such a disk 10. We did not trace the voters' 17 s of that |
 
 ## Cause
