@@ -87,7 +87,6 @@ outside:
 bugs:
 	@.ci/toolchain python
 	@.ci/python && $(DEVELOP)
-	.venv/bin/pip install --quiet blake3
 	.venv/bin/python -m outside.reproduce $(BUG) $(if $(JOBS),--jobs $(JOBS))
 
 # Tests the fuzzer: it must find one planted bug against each promise. See journal/planted-bugs.md.

@@ -16,4 +16,4 @@ The weights are drawn by a seed from the first peer's public key, which is in th
 
 ## Tests
 
-`test_an_interrupted_init_draws_the_same_random_weights_again_and_another_run_does_not`, in `python/tests/test_train.py`, and [the finder's script](../../outside/bugs/open/hang_540_init_with_random_weights_cannot_finish.py).
+`test_an_interrupted_init_draws_the_same_random_weights_again_and_another_run_does_not`, in `python/tests/test_train.py`, and the finder's script (`outside/bugs/open/hang_540_init_with_random_weights_cannot_finish.py` at c82c81d5).

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/hang_645_one_ranks_look_at_the_loader_hangs_the_job.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/hang_645_one_ranks_look_at_the_loader_hangs_the_job.py` at c82c81d5).
 Rank 0 called `next(iter(loader))` to log a batch. The job then hung, under each of the three connectors.
 
 ## Cause

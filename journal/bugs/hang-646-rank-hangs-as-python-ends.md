@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/hang_646_sigterm_to_torchrun_hangs_rank_0.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/hang_646_sigterm_to_torchrun_hangs_rank_0.py` at c82c81d5).
 In three of nine tries rank 0 was still there after 20 seconds, though its peer had left.
 
 ## Cause

@@ -24,7 +24,7 @@ Revocations have a pool of their own, and one that is on the disk already takes 
 ## Tests
 
 In `crates/node/src/net/tests/crowding.rs`: `a_revoked_volunteer_that_keeps_delivering_its_own_revocation_keeps_no_newcomer_out` and
-`idle_sockets_keep_no_newcomer_out_even_from_its_own_address`. Both failed before. `outside/bugs/hole_09_idle_sockets.py` passes.
+`idle_sockets_keep_no_newcomer_out_even_from_its_own_address`. Both failed before. `outside/bugs/hole_09_idle_sockets.py` (at c82c81d5) passed.
 
 ## Cost
 

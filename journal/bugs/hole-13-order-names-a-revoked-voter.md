@@ -19,7 +19,7 @@ A visitor learnt revocations only from a peer's folder and from the peers that a
 ## Tests
 
 `no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_has_heard_of_that`, in `crates/cli/tests/organiser/orders.rs`.
-The reproduction is `hole_13_revoked_voter.py`.
+The reproduction is `hole_13_revoked_voter.py` (at c82c81d5).
 
 ## Cost
 

@@ -19,7 +19,7 @@ A peer with company looks its names up every 30 s, and greets each address that 
 ## Tests
 
 `a_peer_that_has_company_looks_up_its_invitations_name_again`, in `crates/node/src/net/tests/admission.rs`, which failed before.
-`outside/bugs/late_02_a_moved_name_is_never_looked_up.py` passes.
+`outside/bugs/late_02_a_moved_name_is_never_looked_up.py` (at c82c81d5) passed.
 
 ## Cost
 

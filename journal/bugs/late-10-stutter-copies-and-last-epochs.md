@@ -39,7 +39,7 @@ Each failed before its fix.
 3. `a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other`, in `crates/lab/tests/last_update.rs`. On uplinks of 4 Mbit/s the other gets the last state in 20 plays of 20, and did in 8.
    The same play on 2 Mbit/s, in `crates/lab/tests/known_issues.rs`, passes since trainers stay longer. It does on 0.5 Mbit/s too. `so_does_the_only_dialable_trainer_though_its_update_takes_a_minute` was an expected failure while a trainer stayed for 25 s at most. On real peers, with an update of 8 MB at 1 or 2 Mbit/s, `close()` stayed for up to 62 s and the other got the last state in four runs of four. In one run of aca1f257 it did not.
 
-The review's Python script for the third was not kept, so `outside/bugs/late_10_trainers_stop_together.py` was written from its description, and run on real processes at b89677d and at 74e1b15.
+The review's Python script for the third was not kept, so `outside/bugs/late_10_trainers_stop_together.py` (at c82c81d5) was written from its description, and run on real processes at b89677d and at 74e1b15.
 These are the runs in which the two trainers ended on different models:
 
 | capped at 500 kB/s | an update takes | b89677d | 74e1b15 |

@@ -37,7 +37,7 @@ show the same second, or are an exact number of steps apart.
 
 `crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, a clock that is behind, and two folders that sign in turn,
 also after an order on a fast clock. `era_at` has unit tests.
-The reproduction is `lost_16_restored_organiser.py`.
+The reproduction is `lost_16_restored_organiser.py` (at c82c81d5).
 
 ## Attacks
 

@@ -26,7 +26,7 @@ The command counted the takers among the peers that were in reach at the end, an
 In `crates/cli/tests/organiser/orders.rs`: `an_order_whose_takers_have_gone_out_of_reach_is_not_said_to_be_out_of_force` and
 `a_rollback_that_is_in_effect_is_repeated_only_by_force`. The gaps have
 `a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed`. The last has
-`a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat`, in `crates/protocol/src/client/tests/in_time.rs`. The reproduction is `wrong_15_order_in_force.py`.
+`a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat`, in `crates/protocol/src/client/tests/in_time.rs`. The reproduction is `wrong_15_order_in_force.py` (at c82c81d5).
 
 A third tester ran that case on real processes, and found nothing more.
 

@@ -17,7 +17,7 @@ A volunteer who has agreed before is shown no estimate.
 
 ## Tests
 
-`test_consent_is_asked_for_the_traffic_of_the_amended_settings`, in `python/tests/test_train.py`, and [the finder's script](../../outside/bugs/open/wrong_390_consent_shows_the_traffic_before_the_amendment.py).
+`test_consent_is_asked_for_the_traffic_of_the_amended_settings`, in `python/tests/test_train.py`, and the finder's script (`outside/bugs/open/wrong_390_consent_shows_the_traffic_before_the_amendment.py` at c82c81d5).
 
 ## Cost
 

@@ -18,7 +18,7 @@ The anchor stays fresh, so `amend` still works. The same word decides whether `e
 
 ## Tests
 
-`a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved`, in `crates/cli/tests/organiser/export.rs`, and [the finder's script](../../outside/bugs/open/wrong_521_export_trusts_a_voter_in_doubt.py).
+`a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved`, in `crates/cli/tests/organiser/export.rs`, and the finder's script (`outside/bugs/open/wrong_521_export_trusts_a_voter_in_doubt.py` at c82c81d5).
 
 ## Cost
 

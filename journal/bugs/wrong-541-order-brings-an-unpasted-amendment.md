@@ -20,7 +20,7 @@ A warrant, and an order among most of the voters, leave that out: those peers wo
 ## Tests
 
 In `crates/cli/tests/organiser/amendments.rs`: `an_order_leaves_out_the_amendment_that_was_never_pasted_and_no_other`, `an_order_brings_an_amendment_that_may_have_been_pasted_only_if_it_is_told_to` and
-`another_change_does_not_take_along_an_amendment_that_was_never_pasted`. [The finder's script](../../outside/bugs/open/wrong_541_order_brings_an_amendment_that_was_never_pasted.py) now answers the refusal.
+`another_change_does_not_take_along_an_amendment_that_was_never_pasted`. The finder's script (`outside/bugs/open/wrong_541_order_brings_an_amendment_that_was_never_pasted.py` at c82c81d5) now answers the refusal.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/wrong_640_global_token_mean_doubles_a_peers_weight.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/wrong_640_global_token_mean_doubles_a_peers_weight.py` at c82c81d5).
 A job of two ranks made its loss as `sum / all_reduce(tokens) * world_size`. Beside a volunteer with one rank it weighed double, and updates were up to 32% off. With accumulation it weighed four times, and they were 53% off.
 
 ## Cause

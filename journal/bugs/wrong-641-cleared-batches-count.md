@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/wrong_641_zero_grad_then_skip_counts_rows_with_no_gradient.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/wrong_641_zero_grad_then_skip_counts_rows_with_no_gradient.py` at c82c81d5).
 A loop that accumulated three batches handled a bad one with `zero_grad()` and `skip()`. The batches before it still counted, and updates were up to 74% off.
 
 ## Cause

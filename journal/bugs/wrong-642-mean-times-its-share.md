@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/wrong_642_mean_times_its_share_is_weighed_twice.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/wrong_642_mean_times_its_share_is_weighed_twice.py` at c82c81d5).
 With `loss * tokens / CONSTANT`, or on two ranks with `loss * own * world_size / everyones`, updates were 30 to 41% off.
 
 ## Cause

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/wrong_643_accelerate_by_hand_shrinks_short_steps.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/wrong_643_accelerate_by_hand_shrinks_short_steps.py` at c82c81d5).
 An accelerate loop called `accelerator.backward(loss / 4)`. A step that `skip()` or the end of a pass had cut short had only a part of its gradient, and updates were up to 34% off.
 
 ## Cause

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An independent test of the clients found it at aca1f257, with [a script](../../outside/bugs/open/wrong_644_equal_counts_halve_an_accumulated_step.py).
+An independent test of the clients found it at aca1f257, with a script (`outside/bugs/open/wrong_644_equal_counts_halve_an_accumulated_step.py` at c82c81d5).
 A loop accumulated two masked means and halved the gradient. Whenever the two counts were equal the step weighed half, and updates were up to 24% off.
 
 ## Cause

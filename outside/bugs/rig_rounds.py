@@ -5,7 +5,6 @@ import subprocess
 import sys
 import tempfile
 import threading
-import time
 import traceback
 import warnings
 from pathlib import Path
@@ -59,15 +58,3 @@ def in_background(loop):
             traceback.print_exc()
 
     threading.Thread(target=work, daemon=True).start()
-
-
-def reaches(peer, epoch, patience_s):
-    """Whether the peer gets to `epoch`, with no epoch taking longer than `patience_s`."""
-    last, since = peer.epoch, time.monotonic()
-    while peer.epoch < epoch:
-        if peer.epoch != last:
-            last, since = peer.epoch, time.monotonic()
-        if time.monotonic() - since > patience_s:
-            return False
-        time.sleep(0.05)
-    return True

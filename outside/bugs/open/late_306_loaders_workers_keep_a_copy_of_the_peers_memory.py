@@ -17,7 +17,7 @@ def megabytes(processes, kind):
 def work(folder):
     model, data, own = nn.Linear(4000, 5000), torch.randn(64, 4000), psutil.Process()
     said = re.search(r"\S+ .B of memory", rig.init(folder, model, "", rows=64, target_samples=8))[0]
-    with rig.join(folder, 0, model) as optimizer:
+    with rig.join(folder, model) as optimizer:
         sampler = optimizer.sampler(data, 4, batches=12)
         loader = torch.utils.data.DataLoader(data, batch_sampler=sampler, num_workers=1, persistent_workers=rig.CONTROL)
         seen = []

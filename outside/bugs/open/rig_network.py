@@ -220,11 +220,6 @@ class Router:
         self.faults("drop")
         self.sh("for it in in out pass; do nft flush chain inet router upnp_$it; done; conntrack --flush")
 
-    def new_address(self, last):
-        old, self.ip = self.ip, self.ip.rsplit(".", 1)[0] + f".{last}"
-        self.sh(f"ip address del {old}/24 dev wan; ip address add {self.ip}/24 dev wan; conntrack --flush")
-        self.outside.up()
-
 
 class Run:
     def __init__(self, *places, values=100_000, target=32, more=""):

@@ -196,9 +196,6 @@ class Run:
     def stop(self, *names):
         self.kill(*names, how=signal.SIGTERM)
 
-    def gone(self):
-        return {name: it.returncode for name, it in self.running.items() if it.poll() is not None}
-
     def status(self, peer=0):
         """Empty unless the peer is running and answers."""
         try:
