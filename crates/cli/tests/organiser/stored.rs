@@ -33,24 +33,33 @@ fn export(run: &Run, options: &str) -> u64 {
     steps
 }
 
+fn copy_of(name: &str) -> Run {
+    let run = Run::describe(RECIPE);
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(name).join(".");
+    assert!(Command::new("cp").arg("-R").arg(stored).arg(run.path("")).status().unwrap().success());
+    run.succeed("claim --dir office");
+    run
+}
+
+/// Audits a voter's copied folder, claims it and starts it.
+fn start_again(run: &Run, voter: &str, contact: Option<&Helper>) -> Helper {
+    run.succeed(&format!("audit {voter}"));
+    run.succeed(&format!("claim --dir {voter}"));
+    // On its old port it would be found by any other copy of this run that is being tested at the same time.
+    fs::remove_file(run.path(voter).join("port")).unwrap();
+    run.start(voter, &contact.map(|it| format!("--peer {}", it.place)).unwrap_or_default())
+}
+
 impl Resumed {
     /// Checks what each folder gives offline, starts the voters, and checks that they still have the saved checkpoint.
     fn start(name: &str, voters: [&'static str; 3], saved_steps: u64) -> Self {
-        let run = Run::describe(RECIPE);
-        let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(name).join(".");
-        assert!(Command::new("cp").arg("-R").arg(stored).arg(run.path("")).status().unwrap().success());
-        run.succeed("claim --dir office");
+        let run = copy_of(name);
         let mut helpers = Vec::<Helper>::new();
         for voter in voters {
             let votes = read_votes(&run.path(voter)).unwrap().0.expect("the vote file is intact");
             assert_eq!(votes.saved().unwrap().rank.closed, saved_steps);
             assert!(export(&run, &format!("--dir {voter} --offline")) >= saved_steps);
-            run.succeed(&format!("audit {voter}"));
-            run.succeed(&format!("claim --dir {voter}"));
-            // On its old port it would be found by any other copy of this run that is being tested at the same time.
-            fs::remove_file(run.path(voter).join("port")).unwrap();
-            let contact = helpers.first().map(|first| format!("--peer {}", first.place));
-            helpers.push(run.start(voter, &contact.unwrap_or_default()));
+            helpers.push(start_again(&run, voter, helpers.first()));
         }
         fs::write(run.path("office/peers"), &helpers[0].place).unwrap();
         assert_eq!(export(&run, "--dir first"), saved_steps);
@@ -128,4 +137,28 @@ fn a_stored_run_with_a_withdrawn_amendment_and_a_rollback_goes_on_and_takes_a_ne
     let trainer = resumed.train(5);
     assert!(resumed.run.succeed("amend --dir office").contains("is withdrawn"));
     resumed.roll_back(&trainer);
+}
+
+#[test]
+fn a_stored_run_of_version_3002_goes_on_after_its_upgrade_and_takes_a_new_order() {
+    let resumed = Resumed::start("c82c81d5/rolled-back", ["first", "ada", "ben"], 4);
+    resumed.run.succeed("amend --dir office --upgrade --yes");
+    let trainer = resumed.train(4);
+    let charter = read_charter(&resumed.run.path("office")).unwrap().unwrap();
+    let charter = trainer.seals().pop().unwrap().charter(&charter.into());
+    assert_eq!((charter.target.0, charter.version()), (12, swarmstep_protocol::VERSION));
+    resumed.roll_back(&trainer);
+}
+
+#[test]
+fn a_stored_run_with_two_voters_keeps_its_steps_and_saves_once_a_third_has_come() {
+    let run = copy_of("c82c81d5/two-voters");
+    let mut helpers = Vec::new();
+    for voter in ["first", "ada"] {
+        assert_eq!(export(&run, &format!("--dir {voter} --offline")), 2);
+        helpers.push(start_again(&run, voter, helpers.first()));
+    }
+    fs::write(run.path("office/peers"), &helpers[0].place).unwrap();
+    helpers.push(run.join("ben", &helpers[0], ""));
+    Resumed { run, voters: ["first", "ada", "ben"], helpers }.train(3);
 }
