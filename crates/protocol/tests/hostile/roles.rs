@@ -332,7 +332,7 @@ fn closes_beside_a_leader_with_no_forecast(seed: u64) -> bool {
 #[should_panic(expected = "known issue HOLE 10")]
 fn a_leader_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
     assert!(
-        (0..20).all(closes_beside_a_leader_with_no_forecast),
+        (0..120).all(closes_beside_a_leader_with_no_forecast),
         "known issue HOLE 10: only the leader has the totals"
     );
 }
