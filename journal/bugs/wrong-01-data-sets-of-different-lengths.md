@@ -15,7 +15,7 @@ A sample's id is a place in a shuffle that depends on the count of rows. Without
 
 `sampler` and `draw` raise `DataSetError` in such a run, and say what the organiser must do. The README's run file has `rows`.
 
-That left data sets of one length with other contents or in another order. The organiser now puts a fingerprint in the charter (`python/swarmstep/fingerprint.py`), and each peer holds its own data to that
+That left data sets of one length with other contents or in another order. The organiser now puts a fingerprint in the charter (`python/swarmstep/data/fingerprint.py`), and each peer holds its own data to that
 before it draws a row. Peers do not compare with each other, as two could not tell which of them is right, and a wrong one could shut others out.
 
 A hash would refuse rows that are only rounded otherwise. So each part of 32 fixed rows is reduced to 32 signed sums, which keep distances. A row is foreign if it is further from the organiser's

@@ -13,7 +13,7 @@ The scaler reads through the wrapper that the optimizer will divide by the scale
 
 ## Fix
 
-`step` looks up the stack for `GradScaler.step`, and reads there whether the gradients are still scaled, and whether they overflowed (`_scaling` in `python/swarmstep/optimizer.py`).
+`step` looks up the stack for `GradScaler.step`, and reads there whether the gradients are still scaled, and whether they overflowed (`_scaling` in `python/swarmstep/training/optimizer.py`).
 
 ## Tests
 

@@ -24,28 +24,28 @@ from .errors import (
 )
 
 if TYPE_CHECKING:
-    from .distributed import DistributedOptimizer as DistributedOptimizer
-    from .fingerprint import save_fingerprint as save_fingerprint
-    from .optimizer import Optimizer as Optimizer
-    from .peer import Peer as Peer
-    from .records import Batch as Batch
-    from .records import Contribution as Contribution
-    from .records import Run as Run
-    from .records import Seal as Seal
-    from .records import Span as Span
-    from .records import Tensor as Tensor
+    from .data.fingerprint import save_fingerprint as save_fingerprint
+    from .model.weights import save_weights as save_weights
+    from .peer.peer import Peer as Peer
+    from .peer.records import Batch as Batch
+    from .peer.records import Contribution as Contribution
+    from .peer.records import Run as Run
+    from .peer.records import Seal as Seal
+    from .peer.records import Span as Span
+    from .peer.records import Tensor as Tensor
     from .sampler import Sampler as Sampler
-    from .weights import save_weights as save_weights
+    from .training.distributed import DistributedOptimizer as DistributedOptimizer
+    from .training.optimizer import Optimizer as Optimizer
 
 # Imported when first asked for: torch may not be installed, and the command should not wait for numpy.
 _MODULES = {
-    "DistributedOptimizer": "distributed",
-    "Optimizer": "optimizer",
-    "Peer": "peer",
+    "DistributedOptimizer": "training.distributed",
+    "Optimizer": "training.optimizer",
+    "Peer": "peer.peer",
     "Sampler": "sampler",
-    "save_fingerprint": "fingerprint",
-    "save_weights": "weights",
-    **dict.fromkeys(["Batch", "Contribution", "Run", "Seal", "Span", "Tensor"], "records"),
+    "save_fingerprint": "data.fingerprint",
+    "save_weights": "model.weights",
+    **dict.fromkeys(["Batch", "Contribution", "Run", "Seal", "Span", "Tensor"], "peer.records"),
 }
 
 __all__ = [

@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 from typing_extensions import Unpack
 
-from .member import Settings
-from .records import Values
+from .peer.member import Settings
+from .peer.records import Values
 
 WEIGHT_RANGE: tuple[float, float]
 

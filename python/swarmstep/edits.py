@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import torch
 from torch import Tensor
 
-from . import data_writes, devices
+from . import data_writes
+from .model import devices
 
 ALWAYS_READ_VALUES = 1 << 20
 """A CPU reads so many in less time than the rest of a step takes."""

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 
 import torch
 
-from . import devices
+from .model import devices
 
 # Set on the gradient tensors that may be zeroed: the version at which autograd left one, or `None` once it is cleared.
 _WRITTEN_AT = "_swarmstep_written_at"

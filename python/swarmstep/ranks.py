@@ -17,9 +17,9 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from . import devices
 from .errors import ModelMismatchError
-from .memory import storage_of
+from .model import devices
+from .model.memory import storage_of
 
 PATIENCE_S = 5.0
 """How long a rank waits to hear from others that have just taken part in a collective call with it."""

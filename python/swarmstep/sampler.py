@@ -14,7 +14,7 @@ import numpy as np
 from .data.checks import RowCheck
 from .data.own_class import LoaderWatch
 from .errors import DataSetError, RunEndedError
-from .records import Batch
+from .peer.records import Batch
 
 PASSES_BEFORE_WARNING = 3
 MOST_EMPTY_PASSES = 100

@@ -6,8 +6,8 @@ import torch
 from torch import nn
 
 from . import _core
-from .inventory import EXTRA_STATE, Inventory, is_attention_mask, real_view
-from .memory import is_dense, storage_of
+from .model.inventory import EXTRA_STATE, Inventory, is_attention_mask, real_view
+from .model.memory import is_dense, storage_of
 
 Place = tuple[nn.Module, str]
 """A module, and its name for a buffer or its extra state. It may hold `None` there."""

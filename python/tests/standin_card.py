@@ -4,7 +4,7 @@ import threading
 from contextlib import contextmanager, nullcontext
 
 import torch
-from swarmstep import devices
+from swarmstep.model import devices
 from torch.overrides import TorchFunctionMode
 
 READS = {"item", "tolist", "numpy", "cpu", "equal", "__bool__", "__float__", "__int__", "__index__"}

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from runs import COMMAND, PATIENCE_S, command, wait_until
-from swarmstep import member
+from swarmstep.peer import member
 
 
 def train(peer, until):

@@ -12,7 +12,9 @@ import pytest
 import torch
 from runs import wait_until
 from standin_card import RealCard, StandInCard
-from swarmstep import devices, edits, verdict
+from swarmstep import edits
+from swarmstep.model import devices
+from swarmstep.training import verdict
 from torch import nn
 
 WIDTH = 100

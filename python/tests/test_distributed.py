@@ -13,7 +13,7 @@ import test_frameworks
 import torch
 import torch.distributed as dist
 from runs import ON_LOOPBACK, PATIENCE_S, wait_until
-from swarmstep import meetings
+from swarmstep.training import meetings
 from test_frameworks import BATCH, DATA, Job, assert_is_sgd, begin, llama
 from torch.utils.data import DataLoader
 
@@ -120,7 +120,7 @@ def with_a_failed_load(job):
         raise MemoryError
 
     if dist.get_rank() == 1:
-        swarmstep.local_model.LocalModel.load = fail
+        swarmstep.model.local_model.LocalModel.load = fail
     with pytest.raises(MemoryError):
         swarmstep.DistributedOptimizer(job.model, **job.peer)
     dist.barrier()

@@ -11,8 +11,7 @@ import pytest
 import swarmstep
 import torch
 from runs import wait_until
-from swarmstep import fingerprint
-from swarmstep.data import checks, trainers
+from swarmstep.data import checks, fingerprint, trainers
 from test_fingerprint import IMAGES, ROWS, SHUFFLED, SWAPPED, TOKENS, Made, begin
 from test_row_hashes import stored_rows
 from torch import nn

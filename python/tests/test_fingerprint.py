@@ -11,8 +11,7 @@ import pytest
 import swarmstep
 import torch
 from runs import COMMAND
-from swarmstep import fingerprint
-from swarmstep.data import summary
+from swarmstep.data import fingerprint, summary
 from torch import nn
 from torch.utils.data import ConcatDataset, DataLoader, Dataset, Subset, TensorDataset
 

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import swarmstep
 import torch
-from swarmstep import local_model
+from swarmstep.model import local_model
 from torch import nn
 from torch.utils.data import DataLoader
 

@@ -12,8 +12,7 @@ import pytest
 import swarmstep
 import torch
 from runs import COMMAND
-from swarmstep import fingerprint
-from swarmstep.data import summary, trainers
+from swarmstep.data import fingerprint, summary, trainers
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 pytestmark = pytest.mark.filterwarnings("error")

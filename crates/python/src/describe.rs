@@ -1,4 +1,4 @@
-//! The charter and the seals as JSON, from which python/swarmstep/records.py's classes are made.
+//! The charter and the seals as JSON, from which python/swarmstep/peer/records.py's classes are made.
 
 use std::collections::BTreeMap;
 

@@ -13,9 +13,8 @@ from pathlib import Path
 
 import numpy as np
 
-from .. import fingerprint
-from ..fingerprint import Verdict
-from . import own_class, summary
+from . import fingerprint, own_class, summary
+from .fingerprint import Verdict
 from .plain import TEXT, Columns, Indices, NotPlainError, Reader, columns_of, is_only_a_length
 from .summary import Hashes
 

@@ -10,7 +10,7 @@ import torch
 from torch import nn
 from torch.utils.data import DataLoader
 
-from ..member import Invitation, Settings
+from ..peer.member import Invitation, Settings
 from .driven import DrivenOptimizer, Joiner, RunsSchedule
 from .loaders import Loader, plain_pass
 

@@ -11,11 +11,11 @@ import torch
 from torch import nn
 
 from .. import _core, passes
-from ..distributed import DistributedOptimizer
 from ..errors import ModelMismatchError
-from ..member import Invitation, Settings, checked_weight
-from ..optimizer import Optimizer
+from ..peer.member import Invitation, Settings, checked_weight
 from ..sampler import Sampler
+from ..training.distributed import DistributedOptimizer
+from ..training.optimizer import Optimizer
 
 
 class DrivenOptimizer(Optimizer):

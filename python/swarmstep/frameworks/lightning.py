@@ -8,7 +8,7 @@ import lightning
 import torch
 
 from ..errors import DataSetError
-from ..member import Invitation, Settings
+from ..peer.member import Invitation, Settings
 from .driven import DrivenOptimizer, Joiner, RunsSchedule
 from .loaders import Loader, plain_pass
 

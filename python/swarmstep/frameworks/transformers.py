@@ -11,7 +11,7 @@ import transformers
 from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from .. import labels
-from ..member import Invitation, Settings
+from ..peer.member import Invitation, Settings
 from .accelerate import PreparedLoader
 from .driven import DrivenOptimizer, Joiner, RunsSchedule
 from .loaders import PassSize, plain_pass

@@ -7,7 +7,7 @@ from pathlib import Path
 import torch
 
 from ..errors import JobError
-from ..optimizer import Optimizer
+from ..training.optimizer import Optimizer
 from . import machine, models
 from .cache import Shards
 from .description import Index, LanguageModel, token_bytes

@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING
 
 import torch
 
-from ..member import Invitation, Settings
-from ..optimizer import Optimizer
+from ..peer.member import Invitation, Settings
+from ..training.optimizer import Optimizer
 from . import machine, models, proof
 from .cache import Shards
 from .consent import Preview

@@ -89,7 +89,7 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None, se
         os.environ["USE_HUB_KERNELS"] = "0"
         import torch
 
-        from ..weights import save_weights
+        from ..model.weights import save_weights
         from . import configs, models, proof
 
         name = _path_or_name(table[key], folder)
@@ -161,10 +161,10 @@ def _source(source: str, folder: Path) -> str:
 def check_tensors(job_text: str, run_text: str) -> None:
     """Raises unless the model that a volunteer builds from the charter has just the charter's tensors."""
     if isinstance(job := description.read(job_text), LanguageModel):
-        from .. import matching
-        from ..inventory import Inventory
-        from ..local_model import LocalModel
-        from ..member import _run
+        from ..model import matching
+        from ..model.inventory import Inventory
+        from ..model.local_model import LocalModel
+        from ..peer.member import _run
         from . import models
 
         model, run = models.build(models.configure(job.config)), _run(run_text)

@@ -9,7 +9,7 @@ use serde::de::IgnoredAny;
 
 use super::Flaw;
 
-/// As in python/swarmstep/fingerprint.py.
+/// As in python/swarmstep/data/fingerprint.py.
 const FORMAT: &str = "swarmstep fingerprint 2";
 /// Runs that have this one go on. No new run takes it, since short rows can be read out of it.
 const OLD_FORMAT: &str = "swarmstep fingerprint 1";

@@ -9,7 +9,7 @@ use crate::types::ids::{Epoch, PeerKey};
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub struct Clauses {
-    /// What a few of the data set's rows are like. Only python/swarmstep/fingerprint.py looks into it.
+    /// What a few of the data set's rows are like. Only python/swarmstep/data/fingerprint.py looks into it.
     pub fingerprint: Option<String>,
     /// The peer that may sign a [`Warrant`](crate::Warrant) for a few voters, itself among them.
     pub steward: Option<PeerKey>,

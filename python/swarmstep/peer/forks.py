@@ -13,7 +13,7 @@ import weakref
 from contextlib import suppress
 from ipaddress import ip_address
 
-from . import _core
+from .. import _core
 
 _nodes: "weakref.WeakSet[_core.Node]" = weakref.WeakSet()
 

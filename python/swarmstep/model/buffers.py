@@ -7,11 +7,12 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
-from . import _core, norms, queues
-from .errors import ModelMismatchError
+from .. import _core, queues
+from ..errors import ModelMismatchError
+from ..overwrites import Overwrites
+from ..peer.records import Run, Tensor, Values
+from . import norms
 from .inventory import Slot, real_view
-from .overwrites import Overwrites
-from .records import Run, Tensor, Values
 
 FACTOR = 2.0**-40
 """Multiplies what is handed in, and cancels in the step. So a variance of 1e15 is still within `gradient_limit`."""

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import torch
 
-from .records import Tensor
+from ..peer.records import Tensor
 
 
 class Piece(NamedTuple):

@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _core
-from .data import checks
-from .errors import DataSetError, ModelMismatchError, RunEndedError
+from .. import _core
+from ..data import checks
+from ..errors import DataSetError, ModelMismatchError, RunEndedError
 from .member import Invitation, Member, Settings, checked_weight, count_samples, read
 from .records import Batch, Values
 

@@ -7,9 +7,9 @@ from collections.abc import Mapping
 import numpy as np
 import torch
 
-from .errors import ModelMismatchError
+from ..errors import ModelMismatchError
+from ..peer.records import Values
 from .inventory import UNSAVED_PREFIX, Inventory, Slot
-from .records import Values
 
 NAME = f"{UNSAVED_PREFIX}__base__"
 """The run's fixed tensor that describes it, in bytes of JSON. So the charter's first state vouches for it."""

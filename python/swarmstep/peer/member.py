@@ -19,8 +19,9 @@ from typing import TYPE_CHECKING, Any, SupportsFloat, TypedDict, TypeVar
 
 import numpy as np
 
-from . import _core, forks, signals
-from .errors import DataSetError
+from .. import _core
+from ..errors import DataSetError
+from . import forks, signals
 from .records import Batch, Contribution, Run, Seal, Span, Tensor, Values
 
 if TYPE_CHECKING:

@@ -20,8 +20,9 @@ from typing import Any, TypeVar, cast
 
 import torch.distributed as dist
 
-from . import _core, signals
-from .errors import SwarmstepError
+from .. import _core
+from ..errors import SwarmstepError
+from ..peer import signals
 
 _PATIENCE = timedelta(days=20)
 """The other ranks wait for rank 0 while it waits for the swarm. Gloo counts milliseconds in 31 bits."""

@@ -10,8 +10,8 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from . import _core
-from .records import Values
+from .. import _core
+from ..peer.records import Values
 
 Part = tuple[int, Tensor]
 """Dense, contiguous `float32` values, with their offset in the run's layout."""

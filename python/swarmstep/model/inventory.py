@@ -7,8 +7,8 @@ from typing import Any, Literal
 import torch
 from torch import nn
 
-from .errors import ModelMismatchError
-from .ranks import refuse_shards
+from ..errors import ModelMismatchError
+from ..ranks import refuse_shards
 
 UNSAVED_PREFIX = "__unsaved__."
 """In a run and in its first weights, the name of a buffer with `persistent=False` begins with this."""

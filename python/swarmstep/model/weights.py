@@ -6,8 +6,8 @@ import os
 import torch
 from torch import nn
 
+from ..errors import ModelMismatchError
 from . import base as bases
-from .errors import ModelMismatchError
 from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
 from .memory import shared_memory
 

@@ -9,10 +9,11 @@ from operator import itemgetter
 
 import torch
 
-from . import _core, devices
-from .edits import Edits
-from .errors import SwarmstepError
-from .records import Values
+from .. import _core
+from ..edits import Edits
+from ..errors import SwarmstepError
+from ..model import devices
+from ..peer.records import Values
 from .verdict import Outcome, Verdict
 
 BATCHES_AFTER_A_DROP = 16

@@ -14,10 +14,10 @@ from typing import Any
 
 import numpy as np
 
-from .data import old_fingerprint, paths, summary
-from .data.plain import ADVICE, TEXT, NotPlainError, Reader, is_only_a_length
-from .data.summary import Hashes, Part, Root, Sample, Sketch
-from .errors import DataSetError
+from ..errors import DataSetError
+from . import old_fingerprint, paths, summary
+from .plain import ADVICE, TEXT, NotPlainError, Reader, is_only_a_length
+from .summary import Hashes, Part, Root, Sample, Sketch
 
 FORMAT = "swarmstep fingerprint 2"
 SKETCH_SUMS = 32

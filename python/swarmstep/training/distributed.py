@@ -13,17 +13,19 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from . import _core, devices, signals
-from .data.checks import RowCheck
-from .errors import StoppedError, SwarmstepError
+from .. import _core
+from ..data.checks import RowCheck
+from ..errors import StoppedError, SwarmstepError
+from ..model import devices
+from ..peer import signals
+from ..peer.member import Invitation, Settings, count_samples
+from ..peer.records import Batch, Run, Tensor, Values
+from ..rank_counts import Divisor, RankCounts
+from ..ranks import Ranks, UnmixedRanks
+from ..weighing import OF_ALL_RANKS
 from .meetings import Meetings, Purpose
-from .member import Invitation, Settings, count_samples
 from .optimizer import Optimizer
-from .rank_counts import Divisor, RankCounts
-from .ranks import Ranks, UnmixedRanks
-from .records import Batch, Run, Tensor, Values
 from .verdict import Number, Outcome, Verdict
-from .weighing import OF_ALL_RANKS
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack

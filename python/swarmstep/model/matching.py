@@ -8,11 +8,11 @@ from typing import Any
 
 import torch
 
+from ..errors import ModelMismatchError
+from ..peer.records import Run, Tensor
 from . import base, fused
-from .errors import ModelMismatchError
 from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
 from .memory import shared_memory
-from .records import Run, Tensor
 
 MOST_DIFFERENCES_NAMED = 6
 MOST_PREFIX_PARTS = 3

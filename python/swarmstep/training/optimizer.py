@@ -14,19 +14,20 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 import torch
 from torch import distributed, nn
 
-from . import _core, clipping, devices
-from .data import checks
-from .errors import DataSetError, RunEndedError
-from .gradients import Gradients
-from .local_model import LocalModel
-from .member import Invitation, Member, Settings, checked_weight, count_samples
-from .ranks import Ranks
-from .records import Batch, Run
-from .sampler import Sampler
+from .. import _core, clipping
+from ..data import checks
+from ..errors import DataSetError, RunEndedError
+from ..gradients import Gradients
+from ..model import devices
+from ..model.local_model import LocalModel
+from ..peer.member import Invitation, Member, Settings, checked_weight, count_samples
+from ..peer.records import Batch, Run
+from ..ranks import Ranks
+from ..sampler import Sampler
+from ..tokens import Tokens, Weighing
+from ..weighing import Step
 from .sums import Sums
-from .tokens import Tokens, Weighing
 from .verdict import Number, Verdict, known, number
-from .weighing import Step
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack

@@ -6,15 +6,16 @@ from itertools import chain
 import torch
 from torch import nn
 
-from . import _core, base, devices, matching, memory
+from .. import _core
+from ..edits import Edits
+from ..errors import ModelMismatchError
+from ..gradients import has_gradient
+from ..peer.member import read
+from ..peer.records import Run, Tensor
+from ..unshared import UnsharedBuffers, extra_places, saved_places, unsaved_places
+from . import base, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
-from .edits import Edits
-from .errors import ModelMismatchError
-from .gradients import has_gradient
 from .inventory import Inventory, Slot, real_view
-from .member import read
-from .records import Run, Tensor
-from .unshared import UnsharedBuffers, extra_places, saved_places, unsaved_places
 
 
 class LocalModel:

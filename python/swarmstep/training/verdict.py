@@ -7,7 +7,8 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
-from . import _core, devices
+from .. import _core
+from ..model import devices
 
 Number = Tensor | float
 """A tensor here is a single value on the gradient's device, which may not have computed it yet."""
