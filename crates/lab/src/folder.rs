@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use crate::plot;
 
 const SCENARIO: &str = "scenario.toml";
+const CASE: &str = "case.toml";
 const NAMES: &str = "names.json";
 const CHARTER: &str = "charter";
 const PEERS: &str = "peers";
@@ -98,7 +99,7 @@ impl Folder {
             other => other,
         };
         self.mark(scenario_toml)?;
-        for file in [REPORT, RECORD, CHECKPOINT, NAMES, CHARTER].into_iter().chain(plot::FILES) {
+        for file in [CASE, REPORT, RECORD, CHECKPOINT, NAMES, CHARTER].into_iter().chain(plot::FILES) {
             unless_absent(fs::remove_file(self.path.join(file)))?;
         }
         [PEERS, LOGS].iter().try_for_each(|folder| unless_absent(fs::remove_dir_all(self.path.join(folder))))
@@ -114,6 +115,11 @@ impl Folder {
     /// Each peer's public key, with its name in the record.
     pub fn names(&self) -> PathBuf {
         self.path.join(NAMES)
+    }
+
+    /// All that the fuzzer has drawn.
+    pub fn case(&self) -> PathBuf {
+        self.path.join(CASE)
     }
 
     /// The signed charter.

@@ -123,7 +123,8 @@ fn a_cool_down_begins_again_after_a_rollback_and_a_withdrawn_pause_stays_withdra
 #[test]
 fn storms_with_amendments_break_no_promise_and_lose_none() {
     // In 96 and 208 a skip left a straggler two epochs behind. In 205 a peer on an old disk stayed in a pause that was over.
-    for seed in (0..16).chain([96, 205, 208]).map(|seed| FIRST_AMENDED_SEED + seed) {
+    crate::pinned::replay(&[1_000_000_000_096, 1_000_000_000_205, 1_000_000_000_208]);
+    for seed in (0..16).map(|seed| FIRST_AMENDED_SEED + seed) {
         assert_eq!(Case::draw(seed).play().1, None, "seed {seed}");
     }
 }

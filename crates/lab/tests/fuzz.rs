@@ -49,43 +49,37 @@ fn the_same_holds_for_forty_storms_of_runs_whose_owners_run_the_optimizer() {
 /// `only_way_in.rs` aims at their causes, which any change to the protocol may take these seeds past.
 #[test]
 fn the_same_holds_for_storms_in_which_peers_once_lost_each_other() {
-    for seed in [5_001_188, 5_004_449, 5_021_219, 5_040_817] {
-        weather(seed..seed + 1, false);
-    }
+    crate::pinned::replay(&[5_001_188, 5_004_449, 5_021_219, 5_040_817]);
 }
 
 #[test]
 fn after_a_rollback_no_voter_goes_back_to_a_round_whose_seal_it_has() {
-    weather(190_011_860..190_011_861, false);
+    crate::pinned::replay(&[190_011_860]);
 }
 
 #[test]
 fn a_restarted_steward_and_the_other_signer_of_its_warrant_say_that_they_wait_for_a_quorum() {
-    weather(190_007_585..190_007_586, false);
+    crate::pinned::replay(&[190_007_585]);
 }
 
 #[test]
 fn a_straggler_that_is_held_up_by_long_round_trips_and_not_by_its_link_is_waited_for() {
-    weather(10_003_022..10_003_023, true);
+    crate::pinned::replay(&[10_003_022]);
 }
 
 #[test]
 fn stragglers_that_fetch_a_state_do_not_starve_those_that_need_only_an_update() {
-    weather(10_007_116..10_007_117, true);
+    crate::pinned::replay(&[10_007_116]);
 }
 
 #[test]
 fn a_peer_keeps_to_an_anchored_tip_though_its_only_donor_is_busy_for_long() {
-    for seed in [10_246_630, 10_247_738] {
-        weather(seed..seed + 1, false);
-    }
+    crate::pinned::replay(&[10_246_630, 10_247_738]);
 }
 
 #[test]
 fn a_peer_whose_own_wait_for_a_newer_state_is_over_still_says_what_the_swarm_waits_for() {
-    for seed in [10_243_274, 10_248_914] {
-        weather(seed..seed + 1, false);
-    }
+    crate::pinned::replay(&[10_243_274, 10_248_914]);
 }
 
 #[test]

@@ -319,7 +319,7 @@ fn no_peer_serves_ten_times_the_lookups_of_the_median_one() {
 
 #[test]
 fn a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery() {
-    assert_eq!(swarmstep_lab::fuzz::Case::draw(140_001_062).play().1, None);
+    crate::pinned::replay(&[140_001_062]);
 }
 
 /// The four would need 20 s for a state each.

@@ -22,6 +22,7 @@ mod old_disks;
 mod one_history;
 mod only_way_in;
 mod patches;
+mod pinned;
 mod punching;
 mod rendezvous;
 mod resignations;

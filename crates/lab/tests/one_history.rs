@@ -299,19 +299,17 @@ fn a_log_that_old_disks_have_forked_is_made_one_again_by_a_recovery() {
 
 #[test]
 fn saving_goes_on_where_holders_had_filled_up_with_different_checkpoints_or_are_always_an_epoch_apart() {
-    for seed in [10_114_184, 10_105_506, 10_108_534, 10_105_350] {
-        assert_eq!(Case::draw(seed).play().1, None, "seed {seed}");
-    }
+    crate::pinned::replay(&[10_114_184, 10_105_506, 10_108_534, 10_105_350]);
 }
 
 #[test]
 fn old_papers_of_a_round_that_has_ended_do_not_let_a_wiped_swarm_begin_again() {
-    assert_eq!(Case::draw(10_109_187).play().1, None);
+    crate::pinned::replay(&[10_109_187]);
 }
 
 #[test]
 fn an_anchor_that_was_held_up_by_a_cut_backs_nobody_when_that_heals() {
-    assert_eq!(Case::draw(10_200_650).play().1, None);
+    crate::pinned::replay(&[10_200_650]);
 }
 
 #[test]
@@ -322,17 +320,17 @@ fn a_peer_that_sleeps_through_a_few_epochs_in_two_seconds_does_not_call_an_old_o
 
 #[test]
 fn saving_goes_on_where_checkpoints_come_faster_than_the_disks_write_them() {
-    assert_eq!(Case::draw(10_247_724).play().1, None);
+    crate::pinned::replay(&[10_247_724]);
 }
 
 #[test]
 fn a_member_that_always_checks_in_after_its_rounds_anchor_is_made_is_backed() {
-    assert_eq!(Case::draw(10_247_940).play().1, None);
+    crate::pinned::replay(&[10_247_940]);
 }
 
 #[test]
 fn a_damaged_update_from_before_the_start_is_not_reported_as_journaled() {
-    assert_eq!(Case::draw(10_266_630).play().1, None);
+    crate::pinned::replay(&[10_266_630]);
 }
 
 /// The run is played once to find the moment, and then again with the fault.

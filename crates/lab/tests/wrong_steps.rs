@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use swarmstep_lab::fuzz::Case;
 use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Mischief, Options, Played, Trick};
@@ -113,9 +112,5 @@ fn keepers_that_all_miscalculate_for_a_while_seal_no_such_step_and_go_on_afterwa
 
 #[test]
 fn the_storms_in_which_a_wrong_state_was_once_sealed_break_no_promise() {
-    for seed in [36, 70, 94, 184, 204, 267, 302, 363] {
-        let mut case = Case::draw(seed);
-        case.add_wrong_steps();
-        assert_eq!(case.play().1, None, "swarmstep lab fuzz --seeds {seed} --wrong-steps");
-    }
+    crate::pinned::replay(&[36, 70, 94, 184, 204, 267, 302, 363]);
 }

@@ -1,5 +1,6 @@
 //! `swarmstep lab fuzz`.
 
+use std::fs;
 use std::num::ParseIntError;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,7 @@ use std::time::Instant;
 use clap::Args;
 use swarmstep_lab::folder::{Folder, FolderError};
 use swarmstep_lab::fuzz::{self, Case, Coverage, Extra};
-use swarmstep_lab::sim::{Options, Played, say};
+use swarmstep_lab::sim::{Played, say};
 
 use super::tracing::Tracing;
 use crate::Failure;
@@ -23,8 +24,11 @@ pub struct Fuzz {
     /// From 1000000 on they draw a codec too. From 10000000 on a quarter do, a third have several groups, and a third
     /// are short of uplink. From 1000000000 on the owners run the optimizer.
     /// From 1000000000000 on the run is amended, and half have Muon. From 20000000000000 on the peers punch holes
-    #[arg(long, value_name = "A..B", value_parser = seeds)]
-    seeds: Range<u64>,
+    #[arg(long, value_name = "A..B", value_parser = seeds, required_unless_present = "case")]
+    seeds: Option<Range<u64>>,
+    /// Play the case in this file, as --out has written it
+    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
+    case: Option<PathBuf>,
     /// How many seeds to play at once [default: one for each core]
     #[arg(long)]
     jobs: Option<usize>,
@@ -49,7 +53,7 @@ pub struct Fuzz {
     // journal/bugs/check-01-kind-faults.md.
     #[arg(long, value_name = "KIND,..", value_delimiter = ',', value_parser = extra)]
     add: Vec<Extra>,
-    /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED
+    /// Write the case, record and report of each failure, or of the one seed, to DIR/SEED
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     #[command(flatten)]
@@ -70,7 +74,13 @@ fn extra(name: &str) -> Result<Extra, String> {
 
 impl Fuzz {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let (began, count) = (Instant::now(), self.seeds.end.saturating_sub(self.seeds.start));
+        let given = self.case.as_deref().map(read).transpose()?;
+        let seeds = given.as_ref().map(|case| case.scenario.seed..case.scenario.seed + 1);
+        let seeds = seeds.or(self.seeds.clone()).unwrap_or_default();
+        let (began, count) = (Instant::now(), seeds.end.saturating_sub(seeds.start));
+        if i64::try_from(seeds.end).is_err() {
+            return Err(format!("a case's file has no room for a seed beyond {}", i64::MAX - 1).into());
+        }
         if count == 0 {
             return Err("there is no seed in that range".into());
         }
@@ -79,14 +89,14 @@ impl Fuzz {
         // Seeds are begun in order and those under way are finished, so the first is the same for any number of jobs.
         let (first_breaking, played_count) = (AtomicU64::new(u64::MAX), AtomicU64::new(0));
         let expected_count = AtomicU64::new(0);
-        fuzz::for_each_seed(self.seeds.clone(), jobs, |seed| {
+        fuzz::for_each_seed(seeds, jobs, |seed| {
             if seed > first_breaking.load(Relaxed) {
                 return;
             }
             played_count.fetch_add(1, Relaxed);
-            let mut case = Case::draw(seed);
+            let mut case = given.clone().unwrap_or_else(|| Case::draw(seed));
             (case.options.talks, case.options.trace) = (count == 1, self.tracing.trace());
-            case.options.one_state = self.one_state;
+            case.options.one_state |= self.one_state;
             if self.wrong_steps {
                 case.add_wrong_steps();
             }
@@ -105,7 +115,9 @@ impl Fuzz {
                 let flags = [(self.one_state, " --one-state"), (self.wrong_steps, " --wrong-steps")];
                 let mut flags: String = flags.into_iter().filter_map(|(given, flag)| given.then_some(flag)).collect();
                 flags.extend(self.add.iter().map(|extra| format!(" --add {extra}")));
-                say(format_args!("    swarmstep lab fuzz --seeds {seed}{flags}"));
+                if given.is_none() {
+                    say(format_args!("    swarmstep lab fuzz --seeds {seed}{flags}"));
+                }
             } else if played.report.known_issues().next().is_some() {
                 expected_count.fetch_add(1, Relaxed);
             }
@@ -132,11 +144,13 @@ impl Fuzz {
     }
 }
 
+fn read(path: &Path) -> Result<Case, String> {
+    let text = fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+    Case::parse(&text).map_err(|error| format!("{}: {error}", path.display()))
+}
+
 fn write(dir: &Path, case: &Case, played: &Played) -> Result<(), FolderError> {
-    let Options { mischief, interventions, encodes, notice_lag, calm, .. } = &case.options;
-    let mut text = format!("# Only its seed replays this exactly: encodes {encodes}, lag {notice_lag:?}, {calm:?}\n");
-    text.extend(mischief.iter().map(|mischief| format!("# {mischief:?}\n")));
-    text.extend(interventions.iter().map(|intervention| format!("# {intervention:?}\n")));
-    let _claim = Folder::claim(dir, &(text + &case.scenario.to_toml()))?;
-    played.report.write(dir, &played.lines).map_err(|error| FolderError::Unusable(dir.into(), error))
+    let folder = Folder::claim(dir, &case.scenario.to_toml())?;
+    let written = fs::write(folder.case(), case.to_toml()).and_then(|()| played.report.write(dir, &played.lines));
+    written.map_err(|error| FolderError::Unusable(dir.into(), error))
 }

@@ -3,6 +3,7 @@
 
 mod amendments;
 mod coverage;
+mod file;
 mod storm;
 mod swarm;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 pub use coverage::Coverage;
+pub use file::CaseError;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -16,6 +16,26 @@ fn every_seed_draws_a_valid_scenario_of_at_most_200_peers_and_always_the_same() 
 }
 
 #[test]
+fn a_case_comes_back_whole_from_its_file() {
+    for case in (0..300).map(|nth| Case::draw(FIRST_AMENDED_SEED + nth)) {
+        assert_eq!(format!("{:?}", Case::parse(&case.to_toml()).unwrap()), format!("{case:?}"));
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_played_is_refused_with_the_reason() {
+    let refusal = |spoil: fn(&mut Case)| {
+        let mut case = Case::draw(0);
+        spoil(&mut case);
+        Case::parse(&case.to_toml()).unwrap_err().to_string()
+    };
+    assert!(refusal(|case| case.options.version = 7).contains("and not 7"));
+    assert!(refusal(|case| case.options.calm = None).contains("no calm"));
+    assert!(refusal(|case| case.options.invitations = vec![999]).contains("no machine 999"));
+    assert!(refusal(|case| case.scenario.run.target_samples = 0).contains("target_samples"));
+}
+
+#[test]
 fn a_third_of_the_strained_swarms_have_several_groups_and_a_third_compute_faster_than_updates_spread() {
     let swarms: Vec<_> = (0..1000).map(|nth| Case::draw(FIRST_STRAINED_SEED + nth).scenario).collect();
     let count = |kind: fn(&Scenario) -> bool| swarms.iter().filter(|&scenario| kind(scenario)).count();

@@ -83,3 +83,17 @@ impl World<'_> {
         self.deliver(&Message::amendments(signed.clone()), |log: &AnchorLog| !log.amendments().includes(&signed))
     }
 }
+
+/// A change as JSON text, since one that clears a setting has a null, and TOML has none.
+pub mod as_json {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+    use swarmstep_protocol::Change;
+
+    pub fn serialize<S: Serializer>(change: &Change, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&serde_json::to_string(change).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Change, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::Intervention;
 use super::machine::Machine;
 use super::world::World;
@@ -19,7 +21,7 @@ const LOOK_EVERY_S: f64 = CALM_S + OVERTIME_S / 2.0;
 const PEERS_TO_SAVE: usize = 3;
 
 /// The end of a storm of faults, in seconds on the scenario's clock.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Calm {
     /// Events that still wait for a victim are given up.
     pub last_strike_s: f64,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Contact, Traffic};
 use swarmstep_tensor::Hash;
 
@@ -21,7 +21,7 @@ const FLOOD_COPIES: usize = 200;
 const FLOOD_MESSAGE_BYTES_MAX: u64 = 2000;
 
 /// Something that goes wrong with some machines for a while.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mischief {
     /// What goes wrong.
     pub trick: Trick,
@@ -32,7 +32,7 @@ pub struct Mischief {
 }
 
 /// What can go wrong.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Trick {
     /// Every write fails.

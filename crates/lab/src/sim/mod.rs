@@ -30,6 +30,8 @@ mod world;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 pub use audit::Breach;
 pub use calm::{CALM_EPOCHS, Calm};
 pub use halt::{Cause, Halt};
@@ -43,13 +45,19 @@ use crate::report::Report;
 use crate::scenario::Scenario;
 
 /// How to play a scenario. The defaults are as close to the real lab as the simulator gets.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Options {
+    /// The version of the protocol with which the run begins.
+    pub version: u32,
     /// Faults beyond the scenario's.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub mischief: Vec<Mischief>,
     /// What the organiser does, in order, each with its time on the scenario's clock.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub interventions: Vec<(f64, Intervention)>,
     /// The classes whose invitations may not vote, as with `swarmstep invite --no-vote`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub voteless: Vec<String>,
     /// Whether messages are encoded and decoded, and so share nothing with their sender. It is much slower.
     // Gains: a run also tests the wire format. Off because it is slower; neither the gain nor the cost was measured.
@@ -65,18 +73,23 @@ pub struct Options {
     /// Whether to print a line for each seal, and the report of a panic.
     // Off so that tests and the fuzzer are quiet. Turn it on to watch a single run. Nothing was measured. It has no
     // journal entry.
+    #[serde(skip)]
     pub talks: bool,
     /// What else to print.
+    #[serde(skip)]
     pub trace: Option<Trace>,
     /// For each peer in turn, the index of the one whose invitation it has. Those beyond the end have their own.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub invitations: Vec<usize>,
     /// How many threads run the machines. The result is the same with any number. A trace takes one.
+    #[serde(skip)]
     pub threads: usize,
 }
 
 impl Default for Options {
     fn default() -> Self {
         Self {
+            version: swarmstep_protocol::VERSION,
             mischief: Vec::new(),
             interventions: Vec::new(),
             voteless: Vec::new(),

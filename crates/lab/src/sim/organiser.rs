@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{
     Anchor, AnchorBody, AnchorLog, Change, Event, FakeSigner, Message, Order, Peer, PeerId, Seal, Signer, Tier, Voter,
     Voters, Warrant, warrant_for,
@@ -16,7 +16,8 @@ use super::world::World;
 use crate::record::{Entry, Line, Warranted};
 
 /// Something that the organiser does.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Intervention {
     /// `recover`: names new voters by a warrant, or does nothing if no warrant will do.
     Warrant,
@@ -31,6 +32,7 @@ pub enum Intervention {
     /// `amend`.
     Amend {
         /// What changes.
+        #[serde(with = "super::amendments::as_json")]
         change: Change,
         /// From so many epochs after the newest. 1 is at once.
         ahead: u64,

@@ -76,7 +76,8 @@ impl<'a> World<'a> {
         machines.iter_mut().zip(&options.invitations).for_each(|(machine, &of)| machine.share_invitation(keys[of]));
         let founder = &mut machines[Enrolled::founder(&voting).index];
         founder.disk.votes = Some(VoteFile::founders());
-        let (charter, initial_state) = charter(scenario, founder.key);
+        let (mut charter, initial_state) = charter(scenario, founder.key);
+        charter.clauses.version = options.version;
         let mut net = Network::new(&enrolled, &keys, charter.model.state_values() * size_of::<f32>() as u64);
         net.allow_overtaking(scenario.overtaking);
         let addresses = enrolled.iter().filter(|peer| peer.bootstrap).map(|peer| net.address(peer.index)).collect();
