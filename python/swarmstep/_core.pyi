@@ -59,6 +59,8 @@ class Turn:
     state: str
     rate: float
     clip_norm: float | None
+    batch_size: int | None
+    loss_tolerance: float | None
     def take_planes(self) -> tuple[Plane, Plane]: ...
 
 class Node:

@@ -66,7 +66,8 @@ impl InForce {
     }
 }
 
-fn keys(Settings { schedule, target, codec, clip_norm, checkpoint_every, .. }: Settings) -> BTreeMap<String, Value> {
+fn keys(settings: Settings) -> BTreeMap<String, Value> {
+    let Settings { schedule, target, codec, clip_norm, checkpoint_every, batch_size, loss_tolerance, .. } = settings;
     let Schedule { peak_rate, warmup_steps, decay } = schedule;
     let keys = [
         ("lr", json!(peak_rate)),
@@ -79,6 +80,8 @@ fn keys(Settings { schedule, target, codec, clip_norm, checkpoint_every, .. }: S
         ("codec", json!(codec.to_string())),
         ("clip_norm", json!(clip_norm)),
         ("checkpoint_every", json!(checkpoint_every)),
+        ("batch_size", json!(batch_size)),
+        ("loss_tolerance", json!(loss_tolerance)),
     ];
     keys.map(|(key, value)| (key.into(), value)).into()
 }

@@ -115,6 +115,8 @@ fn every_setting_reaches_the_charter() {
         "rows = 100000\nstaleness = 1\ncheckpoint_every = 7\ngradient_limit = 50\ncodec = 'rot2-4'\nfrozen = ['head.*']
          clip_norm = 2
          outlier_factor = inf
+         batch_size = 16
+         loss_tolerance = 0.05
          tied = { 'twin.bias' = 'layer.bias' }
          optimizer = { kind = 'lamb', lr = 0.5, betas = [0.8, 0.95], eps = 1e-6, weight_decay = 0.1 }
          schedule = { warmup_epochs = 5, decay = 'cosine', decay_epochs = 90, final_lr = 0.125 }
@@ -126,6 +128,7 @@ fn every_setting_reaches_the_charter() {
     assert_eq!(charter.codec.to_string(), "rot2-4");
     assert_eq!(charter.clauses.clip_norm, Some(2.0));
     assert_eq!(charter.clauses.outlier_factor, Some(f64::INFINITY));
+    assert_eq!((charter.clauses.batch_size, charter.clauses.loss_tolerance), (Some(16), Some(0.05)));
     let decay = Decay::Cosine { steps: 90, final_share: 0.25 };
     assert_eq!(charter.model.schedule(), &Schedule { peak_rate: 0.5, warmup_steps: 5, decay });
     let optimizer = Optimizer::Lamb(Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-6 });
@@ -154,6 +157,11 @@ fn each_mistake_is_refused_by_its_line() {
         ("clip_norm = -1.0", 4, "above 0"),
         ("clip_norm = nan", 4, "above 0"),
         ("clip_norm = inf", 4, "above 0"),
+        ("batch_size = 0", 4, "`batch_size` must be at least 1"),
+        ("batch_size = 1000000", 4, "four times `target_samples` at most"),
+        ("rows = 1000\nbatch_size = 1001", 5, "no more than `rows`"),
+        ("loss_tolerance = 0", 4, "`loss_tolerance` must be a finite share above 0"),
+        ("loss_tolerance = nan", 4, "above 0"),
         ("codec = 'zip'", 4, "no codec `zip`"),
         ("frozen = [\n'layer.bias',\n'lyer.*']", 6, "\"lyer.*\" matches no tensor"),
         ("frozen = ['*']", 4, "nothing to train"),
@@ -373,7 +381,7 @@ fn older_releases_are_told_that_a_charter_with_muon_is_of_a_newer_format() {
         charter.clauses.version = 0;
         (with_version, charter.folder_format())
     };
-    assert_eq!(["adamw", "muon"].map(needs), [(7, 3), (7, 5)]);
+    assert_eq!(["adamw", "muon"].map(needs), [(8, 3), (8, 5)]);
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub fn run(charter: &Charter) -> String {
         "fixed": layout(model.fixed().iter().map(|fixed| (&fixed.name, &fixed.shape, None))),
         "gradient_limit": charter.gradient_limit,
         "clip_norm": charter.clauses.clip_norm,
+        "batch_size": charter.clauses.batch_size,
+        "loss_tolerance": charter.clauses.loss_tolerance,
         "tied": model.aliases(),
         "groups": model.groups().iter().filter_map(group).collect::<Value>(),
     })

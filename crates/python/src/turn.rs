@@ -31,6 +31,12 @@ pub struct Turn {
     /// The norm to which that step clips its mean gradient.
     #[pyo3(get)]
     clip_norm: Option<f64>,
+    /// The rows that the batch must have, if the organiser has fixed that.
+    #[pyo3(get)]
+    batch_size: Option<u64>,
+    /// By what share the loss may fail its checks, if the organiser has said.
+    #[pyo3(get)]
+    loss_tolerance: Option<f64>,
     /// Whether the run is over, so that this only brings its last state.
     #[pyo3(get)]
     is_last: bool,
@@ -54,6 +60,8 @@ impl Turn {
             rate: model.rate(seal.closed + tag.0.saturating_sub(seal.epoch.0)),
             target: target.0,
             clip_norm: clauses.clip_norm,
+            batch_size: clauses.batch_size,
+            loss_tolerance: clauses.loss_tolerance,
             is_last: false,
             seal: seal.clone(),
             planes: (Plane::parameters(model, state), Plane(state[state.len() - fixed_chunks..].to_vec())),

@@ -64,6 +64,10 @@ class Run:
     """The protocol version with which the run began, or 0 if that was before 3001."""
     listed_buffers: tuple[str, ...] = ()
     """The names of the buffers that the organiser has listed under `averaged`."""
+    batch_size: int | None = None
+    """The rows in each batch of every trainer, if the organiser fixed that at the start. An amendment can change it."""
+    loss_tolerance: float | None = None
+    """By what share a loss may fail its checks, if the organiser said at the start. An amendment can change it."""
 
     @property
     def size(self) -> int:

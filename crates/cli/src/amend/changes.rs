@@ -4,7 +4,9 @@ use std::mem::discriminant;
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use swarmstep_protocol::{Amendment, AmendmentError, Change, Epoch, Halt, Samples, Settings, Shape, VERSION};
+use swarmstep_protocol::{
+    Amendment, AmendmentError, Change, Epoch, Halt, OLDEST_VERSION, Samples, Settings, Shape, VERSION,
+};
 use swarmstep_tensor::{Codec, Decay};
 
 use super::forecast::Forecast;
@@ -55,6 +57,15 @@ pub struct Changes {
     /// The epochs from one checkpoint to the next
     #[arg(long, value_name = "EPOCHS")]
     checkpoint_every: Option<u64>,
+    /// The rows in each batch of every trainer, for a loss in which they affect each other
+    #[arg(long, value_name = "ROWS")]
+    batch_size: Option<u64>,
+    /// Let each trainer choose its batches' size again
+    #[arg(long, conflicts_with = "batch_size")]
+    any_batch_size: bool,
+    /// By what share a loss may fail the trainers' checks, such as 0.05
+    #[arg(long, value_name = "SHARE", allow_negative_numbers = true)]
+    loss_tolerance: Option<f64>,
     /// Save a checkpoint and close no more epochs. Trainers wait
     #[arg(long, group = "halt")]
     pause: bool,
@@ -201,6 +212,9 @@ impl Changes {
         if !run.speaks_3001() {
             added = version_3000::translate(run, from, &added)?;
         }
+        if added.iter().any(|it| it.change.first_version() > run.version().max(OLDEST_VERSION)) {
+            return Err(Mistake::NeedsUpgrade);
+        }
         run.charter.admits(&run.with(&added).list)?;
         if added.is_empty() { Err(Mistake::NoChange) } else { Ok(added) }
     }
@@ -249,6 +263,8 @@ impl Changes {
             self.codec.map(Change::Codec),
             (self.clip_norm.is_some() || self.no_clipping).then_some(Change::ClipNorm(self.clip_norm)),
             self.checkpoint_every.map(Change::CheckpointEvery),
+            (self.batch_size.is_some() || self.any_batch_size).then_some(Change::BatchSize(self.batch_size)),
+            self.loss_tolerance.map(|share| Change::LossTolerance(Some(share))),
             self.halt(),
             self.upgrade.then_some(Change::Version(VERSION)),
         ];

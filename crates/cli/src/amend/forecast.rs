@@ -35,9 +35,14 @@ impl<'a> Forecast<'a> {
         self.course.halt()
     }
 
+    /// The protocol version that every peer has.
+    pub fn version(&self) -> u32 {
+        self.course.settings(self.charter, self.closed + 1).version
+    }
+
     /// Whether every peer knows withdrawals, cool-downs and the schedule's single keys.
     pub fn speaks_3001(&self) -> bool {
-        self.course.settings(self.charter, self.closed + 1).version >= 3001
+        self.version() >= 3001
     }
 
     /// How many updates there will be before an epoch, if no number is skipped.

@@ -274,6 +274,27 @@ fn a_change_that_a_pending_one_would_spoil_or_that_older_peers_would_misread_is_
     assert_eq!(Run::after(0, &commands).steps(20), [0.125; 20]);
 }
 
+#[test]
+fn the_loops_keys_can_be_set_once_every_peer_can_read_them() {
+    let keys = |run: &Run| {
+        let clauses = run.course.charter(&run.charter.clone().into(), run.closed).clauses.clone();
+        (clauses.batch_size, clauses.loss_tolerance)
+    };
+    let mut run = Run::new(3002);
+    for options in ["--batch-size 8", "--loss-tolerance 0.05", "--upgrade --batch-size 8"] {
+        assert!(run.refusal(options).contains("--upgrade"), "{options}");
+    }
+    let mut run = Run::after(3002, &["--upgrade", "--batch-size 8 --loss-tolerance 0.05"]);
+    run.steps(1);
+    assert_eq!((keys(&run), run.signed.folder_format()), ((Some(8), Some(0.05)), 8));
+    for options in ["--batch-size 0", "--batch-size 1025", "--loss-tolerance 0", "--loss-tolerance inf"] {
+        assert!(run.refusal(options).contains(" must "), "{options}");
+    }
+    run.amend_late("--any-batch-size", 0).unwrap();
+    run.steps(1);
+    assert_eq!(keys(&run), (None, Some(0.05)));
+}
+
 /// What the guide says of amendments, in its own terms.
 #[derive(Clone, Default)]
 struct Diary {

@@ -14,6 +14,8 @@ fn describe(change: Change) -> (&'static str, String) {
         Change::Codec(codec) => ("codec", codec.to_string()),
         Change::ClipNorm(norm) => ("clip_norm", norm.map_or("none".into(), |norm| norm.to_string())),
         Change::CheckpointEvery(epochs) => ("checkpoint_every", epochs.to_string()),
+        Change::BatchSize(rows) => ("batch_size", rows.map_or("any".into(), |rows| rows.to_string())),
+        Change::LossTolerance(share) => ("loss_tolerance", share.map_or("usual".into(), |share| share.to_string())),
         Change::Halt(None) => ("the run", "going on".into()),
         Change::Halt(Some(Halt::Paused)) => ("the run", "paused".into()),
         Change::Halt(Some(Halt::Ended)) => ("the run", "ended".into()),

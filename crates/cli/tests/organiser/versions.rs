@@ -14,13 +14,13 @@ pub fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[test]
 fn a_folder_in_an_earlier_or_a_later_format_is_refused_and_left_as_it_is() {
     // The first format had no line that named it.
-    for line in ["", "swarmstep format 2\n", "swarmstep format 8\n"] {
+    for line in ["", "swarmstep format 2\n", "swarmstep format 9\n"] {
         let run = Run::describe(RECIPE);
         run.succeed("init run.toml --dir office --peer 127.0.0.1:1");
         fs::rename(run.path("office/first-peer"), run.path("first")).unwrap();
         for charter in ["office/charter", "first/charter"].map(|name| run.path(name)) {
             let bytes = fs::read(&charter).unwrap();
-            fs::write(charter, [line.as_bytes(), bytes.strip_prefix(b"swarmstep format 7\n").unwrap()].concat())
+            fs::write(charter, [line.as_bytes(), bytes.strip_prefix(b"swarmstep format 8\n").unwrap()].concat())
                 .unwrap();
         }
         fs::create_dir_all(run.path("first/states")).unwrap();

@@ -31,8 +31,8 @@ pub(super) fn raise_around(entry: &Path, format: u32) -> io::Result<()> {
 
 /// The same, but only if older programs cannot read this seal.
 pub(super) fn raise_for_seal(entry: &Path, seal: &UncheckedSeal) -> io::Result<()> {
-    if seal.proposal.needs_format_6() {
-        return raise_around(entry, 6);
+    match seal.proposal.folder_format() {
+        format @ 5.. => raise_around(entry, format),
+        _ => Ok(()),
     }
-    if seal.proposal.needs_format_5() { raise_around(entry, 5) } else { Ok(()) }
 }

@@ -77,6 +77,8 @@ struct File {
     gradient_limit: Option<Spanned<f64>>,
     clip_norm: Option<Spanned<f64>>,
     outlier_factor: Option<Spanned<f64>>,
+    batch_size: Option<Spanned<u64>>,
+    loss_tolerance: Option<Spanned<f64>>,
     codec: Option<Spanned<Codec>>,
     // Gains: with no quorum online, a peer that starts trains after a minute in place of waiting. The epochs that this
     // gains were not measured. Off because its first answer may then lack what is saved, and of the branches that peers
@@ -148,6 +150,11 @@ impl Recipe {
         let clip_norm = checked(file.clip_norm.as_ref(), "clip_norm", rule, settings::is_positive)?;
         let outlier_factor =
             checked(file.outlier_factor.as_ref(), "outlier_factor", "2 or more, or inf", |it| *it >= 2.0)?;
+        let rule = "at least 1, and no more than `rows`. Above 1,024 it may be four times `target_samples` at most";
+        let is_batch = |size: &u64| (1..=Charter::largest_batch(target, rows)).contains(size);
+        let batch_size = checked(file.batch_size.as_ref(), "batch_size", rule, is_batch)?;
+        let rule = "a finite share above 0, such as 0.05";
+        let loss_tolerance = checked(file.loss_tolerance.as_ref(), "loss_tolerance", rule, settings::is_positive)?;
         let suits = |codec: &Codec| file.optimizer.is_muon() || !matches!(codec, Codec::Fitted { .. });
         let codec = checked(file.codec.as_ref(), "codec", "another, unless `kind` is \"muon\"", suits)?;
         let volunteers = file.volunteers.resolve()?;
@@ -234,6 +241,8 @@ impl Recipe {
                 job: job.map(|job| job.description),
                 version: swarmstep_protocol::VERSION,
                 listed_buffers,
+                batch_size,
+                loss_tolerance,
                 amended: None,
             },
         };

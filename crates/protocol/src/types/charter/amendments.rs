@@ -73,6 +73,10 @@ pub enum Change {
     },
     /// The amendment at this place in the list, counted from 0, no longer counts.
     Withdraw(usize),
+    /// See [`Clauses::batch_size`](super::Clauses::batch_size).
+    BatchSize(Option<u64>),
+    /// See [`Clauses::loss_tolerance`](super::Clauses::loss_tolerance).
+    LossTolerance(Option<f64>),
 }
 
 /// One change, and the first epoch that it is meant for.
@@ -126,6 +130,10 @@ pub enum AmendmentError {
     ClipNorm,
     #[error("checkpoints must be at least 1 epoch apart")]
     CheckpointEvery,
+    #[error("a batch must have between 1 and {0} rows")]
+    BatchSize(u64),
+    #[error("the tolerance must be a finite share above 0, such as 0.05")]
+    LossTolerance,
 }
 
 impl Change {
@@ -133,6 +141,7 @@ impl Change {
     pub fn check(self, charter: &Charter) -> Result<(), AmendmentError> {
         let most_samples = charter.rows.map_or(u64::MAX, |rows| rows / Charter::fewest_rows(Samples(1)));
         let most_samples = most_samples.min(Charter::MAX_TARGET.0);
+        let most_rows = Charter::largest_batch(charter.original().target, charter.rows);
         let is_rate = |rate: f64| (0.0..f64::INFINITY).contains(&rate);
         let (is_sound, error) = match self {
             Self::PeakRate(rate) => (rate > 0.0 && charter.model.bears_rate(rate), AmendmentError::Rate),
@@ -144,10 +153,25 @@ impl Change {
             Self::DecaySteps(steps) => (steps > 0, AmendmentError::Curve),
             Self::FinalRate(rate) => (is_rate(rate), AmendmentError::Curve),
             Self::CoolDown { steps, final_rate } => (steps > 0 && is_rate(final_rate), AmendmentError::Curve),
+            Self::BatchSize(Some(rows)) => ((1..=most_rows).contains(&rows), AmendmentError::BatchSize(most_rows)),
+            Self::LossTolerance(Some(share)) => (share > 0.0 && share.is_finite(), AmendmentError::LossTolerance),
+            Self::BatchSize(None) | Self::LossTolerance(None) => return Ok(()),
             Self::WarmupSteps(_) | Self::StableSteps(_) | Self::Shape(_) | Self::Withdraw(_) => return Ok(()),
             Self::Codec(_) | Self::ClipNorm(None) | Self::Halt(_) | Self::Version(_) => return Ok(()),
         };
         is_sound.then_some(()).ok_or(error)
+    }
+
+    /// The first protocol version whose peers can read it.
+    pub fn first_version(self) -> u32 {
+        use Change::*;
+        match self {
+            PeakRate(_) | Curve { .. } | Target(_) | Codec(_) | ClipNorm(_) | CheckpointEvery(_) => 3000,
+            Halt(_) | Version(_) => 3000,
+            WarmupSteps(_) | StableSteps(_) | Shape(_) | DecaySteps(_) | FinalRate(_) => 3001,
+            CoolDown { .. } | Withdraw(_) => 3001,
+            BatchSize(_) | LossTolerance(_) => 3003,
+        }
     }
 
     /// Whether it is of the schedule's course, as opposed to its peak or another setting.
@@ -186,12 +210,11 @@ impl Amendments {
 
     /// The oldest format of a folder that can hold it.
     pub fn folder_format(&self) -> u32 {
-        let is_of_3001 = |amendment: &Amendment| match amendment.change {
-            Change::Curve { .. } => false,
-            Change::Withdraw(_) => true,
-            other => other.is_of_curve(),
-        };
-        if self.list.iter().any(is_of_3001) { 6 } else { 5 }
+        match self.list.iter().map(|it| it.change.first_version()).max() {
+            Some(3003..) => 8,
+            Some(3001..) => 6,
+            _ => 5,
+        }
     }
 
     /// Whether it has all of `earlier`, and so was signed with those in mind.
@@ -273,10 +296,11 @@ impl Charter {
         if settings == Settings::of(&original) && before.schedule == settings.schedule {
             return original;
         }
-        let Settings { schedule, target, codec, clip_norm, checkpoint_every, version, halt: _ } = settings;
+        let Settings { schedule, target, codec, clip_norm, checkpoint_every, version, .. } = settings;
         let mut charter = Self { target, codec, checkpoint_every, ..Self::clone(&original) };
         charter.model = charter.model.rescheduled(before.schedule, number, schedule);
         (charter.clauses.clip_norm, charter.clauses.amended) = (clip_norm, Some(Amended { original, version }));
+        (charter.clauses.batch_size, charter.clauses.loss_tolerance) = (settings.batch_size, settings.loss_tolerance);
         Arc::new(charter)
     }
 }

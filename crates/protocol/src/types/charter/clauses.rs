@@ -33,6 +33,10 @@ pub struct Clauses {
     pub version: u32,
     /// The buffers that the organiser has listed as averaged. A trainer does not doubt that their mean is of use.
     pub listed_buffers: Vec<String>,
+    /// The rows in each batch of every trainer, for a loss in which they affect each other. Only Python looks at it.
+    pub batch_size: Option<u64>,
+    /// By what share a loss may fail the Python package's checks, if not by the usual one.
+    pub loss_tolerance: Option<f64>,
     /// Set only in a charter that a seal has amended, and never stored.
     pub amended: Option<Amended>,
 }
@@ -51,6 +55,8 @@ enum Clause {
     Preshuffled,
     Version(u32),
     ListedBuffer(String),
+    BatchSize(u64),
+    LossTolerance(f64),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -92,6 +98,8 @@ impl From<Clauses> for Stored {
             preshuffled,
             version,
             listed_buffers,
+            batch_size,
+            loss_tolerance,
             amended: _,
         } = clauses;
         let mut list = Vec::new();
@@ -106,6 +114,8 @@ impl From<Clauses> for Stored {
         list.extend(preshuffled.then_some(Clause::Preshuffled));
         list.extend((version > 0).then_some(Clause::Version(version)));
         list.extend(listed_buffers.into_iter().map(Clause::ListedBuffer));
+        list.extend(batch_size.map(Clause::BatchSize));
+        list.extend(loss_tolerance.map(Clause::LossTolerance));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -135,6 +145,8 @@ impl From<Stored> for Clauses {
                 Clause::Preshuffled => clauses.preshuffled = true,
                 Clause::Version(version) => clauses.version = version,
                 Clause::ListedBuffer(name) => clauses.listed_buffers.push(name),
+                Clause::BatchSize(rows) => clauses.batch_size = Some(rows),
+                Clause::LossTolerance(share) => clauses.loss_tolerance = Some(share),
             }
         }
         clauses

@@ -107,7 +107,9 @@ impl Charter {
 
     /// The oldest format of a folder that can hold this charter.
     pub fn folder_format(&self) -> u32 {
-        if self.clauses.version >= 3002 {
+        if self.clauses.version >= 3003 {
+            8
+        } else if self.clauses.version >= 3002 {
             7
         } else if self.clauses.version > 0 {
             6
@@ -129,6 +131,11 @@ impl Charter {
     /// differ in speed and aim a little over, so each needs room to spare.
     pub fn fewest_rows(target: Samples) -> u64 {
         target.0.saturating_mul(4)
+    }
+
+    /// The most rows that a batch can have, in a run that begins with this target and has so many `rows`.
+    pub fn largest_batch(target: Samples, rows: Option<u64>) -> u64 {
+        target.0.saturating_mul(TARGETS_IN_A_BATCH).max(SAMPLES_ALWAYS_ALLOWED).min(rows.unwrap_or(u64::MAX))
     }
 
     /// The largest magnitude that a weighted sum of gradients may have. Samples beyond those that a sound

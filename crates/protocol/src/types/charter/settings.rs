@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Decay, Schedule};
 
-use super::{Amendment, Change, Charter, Halt};
+use super::{Amendment, Change, Charter, Clauses, Halt};
 use crate::types::ids::Samples;
 
 /// How the rate falls after the warm-up.
@@ -50,14 +50,16 @@ pub struct Settings {
     pub checkpoint_every: u64,
     pub halt: Option<Halt>,
     pub version: u32,
+    pub batch_size: Option<u64>,
+    pub loss_tolerance: Option<f64>,
 }
 
 impl Settings {
     /// Those with which the run began.
     pub fn of(charter: &Charter) -> Self {
         let &Charter { ref model, target, codec, checkpoint_every, ref clauses, .. } = charter.original();
-        let (schedule, clip_norm) = (*model.schedule(), clauses.clip_norm);
-        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version: clauses.version }
+        let (schedule, &Clauses { clip_norm, version, batch_size, loss_tolerance, .. }) = (*model.schedule(), clauses);
+        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version, batch_size, loss_tolerance }
     }
 
     /// The settings under those of a `list` that have begun. `began` says after how many updates the one at a place did.
@@ -73,7 +75,7 @@ impl Settings {
     }
 
     /// Each of them, as the change that would set it.
-    pub fn values(self) -> [Change; 8] {
+    pub fn values(self) -> [Change; 10] {
         let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
         [
             Change::PeakRate(peak_rate),
@@ -82,6 +84,8 @@ impl Settings {
             Change::Codec(self.codec),
             Change::ClipNorm(self.clip_norm),
             Change::CheckpointEvery(self.checkpoint_every),
+            Change::BatchSize(self.batch_size),
+            Change::LossTolerance(self.loss_tolerance),
             Change::Halt(self.halt),
             Change::Version(self.version),
         ]
@@ -116,6 +120,8 @@ impl Settings {
             Change::Codec(codec) => self.codec = codec,
             Change::ClipNorm(norm) => self.clip_norm = norm,
             Change::CheckpointEvery(epochs) => self.checkpoint_every = epochs,
+            Change::BatchSize(rows) => self.batch_size = rows,
+            Change::LossTolerance(share) => self.loss_tolerance = share,
             Change::Halt(halt) => self.halt = halt,
             Change::Version(version) => self.version = self.version.max(version),
             Change::WarmupSteps(new) => warmup_steps = new,

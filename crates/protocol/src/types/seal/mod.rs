@@ -200,15 +200,11 @@ impl UncheckedProposal {
         *self.0.hash.get_or_init(|| Hash::of_value("seal", &self.0.body))
     }
 
-    /// Whether it has weights or a course, which programs that know only folder formats 3 and 4 cannot read.
-    pub fn needs_format_5(&self) -> bool {
-        self.0.body.update.iter().flat_map(Update::contributions).any(|contribution| contribution.weight.is_some())
-            || self.0.body.eras.course != Course::default()
-    }
-
-    /// Whether it has amendments that only programs that know folder format 6 can read.
-    pub fn needs_format_6(&self) -> bool {
-        self.0.body.eras.course.amendments().folder_format() >= 6
+    /// The oldest format of a folder that can hold it. Weights and courses came with 5.
+    pub fn folder_format(&self) -> u32 {
+        let Body { update, eras: Eras { course, .. }, .. } = &self.0.body;
+        let has_weights = update.iter().flat_map(Update::contributions).any(|it| it.weight.is_some());
+        if has_weights || *course != Course::default() { course.amendments().folder_format() } else { 3 }
     }
 
     /// Checks all that can be checked without the votes or the parent.
