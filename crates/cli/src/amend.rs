@@ -14,10 +14,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
-use swarmstep_node::office::Office;
 use swarmstep_node::text_or_file;
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_node::visit::Visit;
+use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Footing, Quorum, Seal, Settings, VERSION};
 
 use self::changes::{Changes, check_fit};

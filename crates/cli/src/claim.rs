@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::disk::{FolderError, IDENTITY_FILE, claim, vouch, vouch_for_running};
-use swarmstep_node::office::{KEY_FILE, Office};
+use swarmstep_organiser::office::{KEY_FILE, Office};
 
 use crate::Failure;
 

@@ -10,9 +10,9 @@ use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::disk::sync_name;
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Invitation, Name, Notice, Place};
 use swarmstep_node::{Member, Scouted, are_delivered, find_members};
+use swarmstep_organiser::office::Office;
 use tempfile::NamedTempFile;
 
 use self::list::{Form, List};

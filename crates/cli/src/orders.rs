@@ -9,10 +9,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
-use swarmstep_node::office::{Office, Risk};
 use swarmstep_node::trust::{AmendmentRecord, Approval, Name, Place, Request, Subject, TextError};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_node::{JoinError, StartError, text_or_file};
+use swarmstep_organiser::office::{Office, Risk};
 use swarmstep_protocol::{
     Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, NoWarrant, Quorum, Repeat, SealName,
     VisitError, Voter, Wish,

@@ -8,10 +8,10 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Name, Notice, Place};
 use swarmstep_node::visit::Visit;
 use swarmstep_node::{Scouted, Unconfirmed, deliver, find_members, is_delivered, text_or_file};
+use swarmstep_organiser::office::Office;
 use swarmstep_protocol::Handover;
 
 pub use self::pending::{deliver_carried, deliver_pending, warn_of_undelivered};

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 use clap::Args;
 use swarmstep_node::audit::names_in;
 use swarmstep_node::disk::read_charter;
-use swarmstep_node::office::{FIRST_PEER_FOLDER, Office};
 use swarmstep_node::trust::Name;
+use swarmstep_organiser::office::{FIRST_PEER_FOLDER, Office};
 
 use crate::{Failure, print, revoke, sheet};
 

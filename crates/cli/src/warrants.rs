@@ -2,9 +2,9 @@
 
 use std::path::Path;
 
-use swarmstep_node::office::{Office, Risk};
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_node::visit::Visit;
+use swarmstep_organiser::office::{Office, Risk};
 use swarmstep_protocol::{NoWarrant, Warrant};
 
 use crate::Failure;

@@ -8,8 +8,8 @@ use std::time::Instant;
 
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::standin::StandIn;
-use swarmstep_node::office::{KEY_FILE, Office, OfficeError};
 use swarmstep_node::{Config, Invitation, JoinError, NoTrainer, Node, StartError, find_invitation};
+use swarmstep_organiser::office::{KEY_FILE, Office, OfficeError};
 use swarmstep_protocol::Charter;
 use tempfile::{TempDir, tempdir};
 

@@ -12,9 +12,9 @@ use mainline::{MutableItem, SigningKey};
 use swarmstep_lab::dht::PrivateDht;
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::standin::StandIn;
-use swarmstep_node::office::{FIRST_PEER_FOLDER, Office};
 use swarmstep_node::rendezvous::{self, Access, Dht};
 use swarmstep_node::{Config, Invitation, NoTrainer, Node, disk};
+use swarmstep_organiser::office::{FIRST_PEER_FOLDER, Office};
 use tempfile::{TempDir, tempdir};
 
 /// No other test listens on this host, so none can answer for a peer that has gone.

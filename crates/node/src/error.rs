@@ -9,8 +9,8 @@ use swarmstep_tensor::ModelError;
 use swarmstep_trust::{Name, Place, TextError};
 
 use crate::caps::MonthlyCap;
+use crate::disk::FIRST_PEER_FOLDER;
 use crate::disk::FolderError;
-use crate::office::FIRST_PEER_FOLDER;
 
 /// Why a peer cannot be part of the swarm. Each message is one line that tells the user what to do.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

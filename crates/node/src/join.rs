@@ -17,7 +17,6 @@ use tracing::{debug, warn};
 use crate::admission::callers;
 use crate::admission::errand::{self, ErrandError};
 use crate::net::VERSION;
-use crate::office::KEY_FILE;
 use crate::rendezvous::Rendezvous;
 use crate::transport::RawTransport;
 use crate::{Config, JoinError, StartError, disk, places};
@@ -85,7 +84,7 @@ fn uninvited(folder: &Path) -> JoinError {
 impl JoinError {
     /// What to say of a `folder` that has turned out to be no peer's, if it is the organiser's.
     pub fn if_organisers(folder: &Path) -> Option<Self> {
-        folder.join(KEY_FILE).exists().then(|| Self::OrganisersFolder(folder.into()))
+        folder.join(disk::KEY_FILE).exists().then(|| Self::OrganisersFolder(folder.into()))
     }
 }
 

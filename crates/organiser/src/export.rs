@@ -5,7 +5,6 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use swarmstep_node::disk::{IDENTITY_FILE, OldState};
-use swarmstep_node::office::KEY_FILE;
 use swarmstep_node::visit::Fetched;
 use swarmstep_protocol::Epoch;
 use swarmstep_tensor::checkpoint::{self, Metadata};
@@ -16,6 +15,7 @@ use swarmstep_tensor::{Chunk, Hash, Model};
 use tempfile::NamedTempFile;
 
 use crate::in_force::InForce;
+use crate::office::KEY_FILE;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
 const RUN_KEY: &str = "\"swarmstep.run\":\"";

@@ -7,11 +7,11 @@ use swarmstep_node::disk::{
     FolderError, IDENTITY_FILE, UNFINISHED, identity, identity_from, keep_all_seals, make_portable_founder, public_key,
     sync_name, write_first_weights,
 };
-use swarmstep_node::office::{FIRST_PEER_FOLDER, KEY_FILE, OWN_NAME, Office, OfficeError};
 use swarmstep_node::trust::Place;
 use swarmstep_protocol::Charter;
 use swarmstep_tensor::{StepsBefore, checkpoint};
 
+use crate::office::{FIRST_PEER_FOLDER, KEY_FILE, OWN_NAME, Office, OfficeError};
 use crate::{Recipe, RecipeError, Volunteers};
 
 /// A run that is ready to be started.

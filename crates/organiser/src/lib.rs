@@ -1,10 +1,12 @@
-//! The two ends of a run: making it from a short TOML file and the first weights, and taking its model out again.
+//! The organiser's side of a run: making it from a short TOML file and the first weights, the [`office`] that keeps its key,
+//! and taking its model out again.
 
 mod choice;
 mod estimate;
 mod export;
 mod in_force;
 mod init;
+pub mod office;
 mod recipe;
 
 pub use choice::{

@@ -24,7 +24,7 @@ pub use charter::{CharterError, Run, SignedCharter};
 pub use gate::{Denial, Forged, Gate, MAX_ACQUAINTANCES};
 pub use invitation::Invitation;
 pub use key::{OrganiserKey, VolunteerKey};
-pub use name::{Name, NameError};
+pub use name::{Name, NameError, OWN_NAME};
 pub use order::{AmendmentRecord, Approval, Request, Subject};
 pub use organiser::Organiser;
 pub use pass::{Pass, Volunteer};

@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+/// The name on the first peer's invitation, and on the one with which the organiser calls on the swarm.
+pub const OWN_NAME: &str = "organiser";
 const MAX_BYTES: usize = 64;
 
 /// A name that the organiser gave. It cannot hold markup or move a terminal's cursor.

@@ -2,9 +2,9 @@
 
 use std::process::ExitCode;
 
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_node::visit::Visit;
+use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{Amendment, Change, Halt, RunEnd};
 
 use super::{PATIENCE, Problem};

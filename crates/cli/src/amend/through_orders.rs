@@ -3,9 +3,9 @@
 
 use clap::Args;
 use clap::builder::BoolishValueParser;
-use swarmstep_node::office::{Office, OfficeError};
 use swarmstep_node::trust::AmendmentRecord;
 use swarmstep_node::visit::KnownAmendments;
+use swarmstep_organiser::office::{Office, OfficeError};
 use swarmstep_protocol::{Amendment, Amendments, Epoch};
 
 use super::words;

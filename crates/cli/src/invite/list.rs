@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use encoding_rs::{Encoding, UTF_8};
-use swarmstep_node::office::OWN_NAME;
 use swarmstep_node::trust::{Invitation, Name};
+use swarmstep_organiser::office::OWN_NAME;
 
 use crate::names::{as_typed, identity};
 use crate::sheet::{self, Sheet, SheetError};

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use swarmstep_node::Config;
 use swarmstep_node::disk::{self, FolderError};
-use swarmstep_node::office::FIRST_PEER_FOLDER;
 use swarmstep_node::rendezvous::Dht;
+use swarmstep_organiser::office::FIRST_PEER_FOLDER;
 use swarmstep_tensor::Hash;
 
 const CAPS_FILE: &str = "caps.json";

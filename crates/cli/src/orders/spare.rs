@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use clap::Args;
 use swarmstep_node::disk::create_synced_folder;
-use swarmstep_node::office::FIRST_PEER_FOLDER;
 use swarmstep_node::visit::Visit;
+use swarmstep_organiser::office::FIRST_PEER_FOLDER;
 use swarmstep_protocol::Draft;
 
 use crate::Failure;

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Name, Notice, Place, Revocation};
 use swarmstep_node::visit::Visit;
 use swarmstep_node::{Scouted, deliver, find_members, is_delivered};
+use swarmstep_organiser::office::Office;
 
 use super::{IF_IT_VOTED, UNSEEN_INVITATIONS};
 use crate::join::dht_for;

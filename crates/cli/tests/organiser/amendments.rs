@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Request, Subject};
+use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{Amendment, Amendments, Change, Epoch, Halt, Proof, Seal};
 
 use crate::backups::shell;

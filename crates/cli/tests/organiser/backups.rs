@@ -4,8 +4,8 @@ use std::fs;
 use std::process::Command;
 
 use swarmstep_node::disk::state_files;
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Request, Subject};
+use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{AnchorBody, AnchorId, Basis};
 
 use crate::export::swarm;

@@ -8,10 +8,10 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use swarmstep_node::audit::Audit;
 use swarmstep_node::disk::state_files;
-use swarmstep_node::office::{Office, Risk};
 use swarmstep_node::rendezvous::Dht;
 use swarmstep_node::trust::{Organiser, Request, Subject};
 use swarmstep_node::visit::Visit;
+use swarmstep_organiser::office::{Office, Risk};
 use swarmstep_protocol::{Anchor, AnchorBody, Body, Delivery, Epoch, Lineage, PastFloor, Wish};
 
 use crate::backups::shell;

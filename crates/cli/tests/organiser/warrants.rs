@@ -4,8 +4,8 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 use swarmstep_node::disk::read_votes;
-use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Request, Subject};
+use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{AnchorLog, Basis, PeerKey};
 
 use crate::backups::shell;

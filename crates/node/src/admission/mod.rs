@@ -83,7 +83,7 @@ impl Drop for Presence {
 }
 
 /// How a list of voters names an invitation.
-pub(crate) fn invitation_id(key: VolunteerKey) -> InvitationId {
+pub fn invitation_id(key: VolunteerKey) -> InvitationId {
     InvitationId(Hash(key.0).prefix())
 }
 

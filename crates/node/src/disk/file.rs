@@ -36,7 +36,7 @@ pub(super) fn replace<E: From<io::Error>>(path: &Path, fill: impl FnOnce(&mut Fi
 }
 
 /// As [`replace`], for a few bytes.
-pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
+pub fn write(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
     replace(path, |file| file.write_all(bytes)).map_err(FolderError::at(path))
 }
 
@@ -87,7 +87,7 @@ pub fn create_synced_folder(path: &Path) -> io::Result<()> {
 }
 
 /// The same, with an error that names it.
-pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
+pub fn create_folder(path: &Path) -> Result<(), FolderError> {
     create_synced_folder(path).map_err(FolderError::at(path))
 }
 
@@ -166,13 +166,13 @@ pub(super) fn patiently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Re
 }
 
 /// Fails if writing `path` would destroy a file, there or under the name that it has while it is unfinished.
-pub(crate) fn refuse_if_there(path: &Path) -> Result<(), FolderError> {
+pub fn refuse_if_there(path: &Path) -> Result<(), FolderError> {
     let found = [path.into(), path.with_extension(UNFINISHED)].into_iter().find(|it| it.symlink_metadata().is_ok());
     found.map_or(Ok(()), |path| Err(FolderError::Foreign(path)))
 }
 
 /// A file's bytes, or `None` if there is no such file.
-pub(crate) fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
+pub fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some).map_err(FolderError::at(path)),
@@ -180,13 +180,13 @@ pub(crate) fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
 }
 
 /// A value's encoding, after its hash.
-pub(crate) fn checksummed(value: &impl Serialize) -> Vec<u8> {
+pub fn checksummed(value: &impl Serialize) -> Vec<u8> {
     let bytes = postcard::to_stdvec(value).expect("plain data always encodes");
     [&Hash::of(&bytes).0[..], &bytes].concat()
 }
 
 /// The value that [`checksummed`] was given, if not a bit has changed.
-pub(crate) fn verified<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub fn verified<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(intact(bytes)?).ok()
 }
 

@@ -295,7 +295,7 @@ pub(crate) fn charter_of(folder: &Path, run: Run) -> Result<Option<SignedCharter
 }
 
 /// Makes the folder this run's, unless it is another's.
-pub(crate) fn keep_charter(folder: &Path, charter: &SignedCharter) -> Result<(), FolderError> {
+pub fn keep_charter(folder: &Path, charter: &SignedCharter) -> Result<(), FolderError> {
     match charter_of(folder, charter.run())? {
         Some(_) => Ok(()),
         None => file::write(&folder.join(CHARTER_FILE), &charter.encode()),

@@ -14,7 +14,7 @@ use super::file::{self, CHARTER_FILE};
 static RAISING: Mutex<()> = Mutex::new(());
 
 /// Raises the folder to this format, if it has an older one.
-pub(crate) fn raise(folder: &Path, format: u32) -> Result<(), FolderError> {
+pub fn raise(folder: &Path, format: u32) -> Result<(), FolderError> {
     let _alone = RAISING.lock().unwrap_or_else(PoisonError::into_inner);
     let path = folder.join(CHARTER_FILE);
     let raised = file::read(&path)?.and_then(|bytes| SignedCharter::raise_format(&bytes, format));

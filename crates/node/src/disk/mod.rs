@@ -29,10 +29,10 @@ pub(crate) mod closing;
 mod deletions;
 mod dossier;
 mod error;
-pub(crate) mod file;
+pub mod file;
 mod first_weights;
 mod folder;
-pub(crate) mod format;
+pub mod format;
 mod home;
 mod jotting;
 mod journal_check;
@@ -41,6 +41,7 @@ mod lock;
 mod mark;
 mod norms;
 mod old_folder;
+mod organisers;
 mod original;
 mod outer_mark;
 mod page;
@@ -64,10 +65,10 @@ pub use error::FolderError;
 pub use file::{UNFINISHED, create_synced_folder, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
-pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation, refuse_anothers};
+pub(crate) use folder::{Folder, Survey, charter_of, read_invitation, refuse_anothers};
 pub use folder::{
-    IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
-    vouch, vouch_for_running, while_idle,
+    IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, keep_charter, public_key, read_charter,
+    read_signed_charter, vouch, vouch_for_running, while_idle,
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
@@ -77,7 +78,8 @@ pub use lock::is_idle;
 pub use mark::MARK_FILES;
 pub(crate) use norms::norms;
 pub use old_folder::{OldFolderError, OldState, read_old_folder};
-pub(crate) use original::{Certainty, ORIGINAL_FILE};
+pub use organisers::{FIRST_PEER_FOLDER, KEY_FILE, known_addresses, known_revocations, prepare_peer};
+pub use original::{Certainty, ORIGINAL_FILE};
 pub use outer_mark::usual_mark_places;
 pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;

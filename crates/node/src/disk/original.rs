@@ -14,11 +14,12 @@ use super::file;
 use super::place::Place;
 use super::votes::{RETIRED, retire};
 
-pub(crate) const ORIGINAL_FILE: &str = "original";
+/// Its name.
+pub const ORIGINAL_FILE: &str = "original";
 
 /// What a folder is sure of. A copy is sure of nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Certainty {
+pub struct Certainty {
     /// The key has signed no order in a later era, and no warrant with a higher id.
     pub last_era: Option<u64>,
     /// Whether every invitation and revocation is in the list of volunteers.
@@ -28,7 +29,8 @@ pub(crate) struct Certainty {
 }
 
 impl Certainty {
-    pub(crate) fn read(folder: &Path) -> Result<Self, FolderError> {
+    /// That of an organiser's folder.
+    pub fn read(folder: &Path) -> Result<Self, FolderError> {
         let path = folder.join(ORIGINAL_FILE);
         let read = |mut file: File| {
             let mut bytes = Vec::new();
@@ -43,7 +45,8 @@ impl Certainty {
         }
     }
 
-    pub(crate) fn write(self, folder: &Path) -> Result<(), FolderError> {
+    /// Keeps it there, with where that is.
+    pub fn write(self, folder: &Path) -> Result<(), FolderError> {
         let path = folder.join(ORIGINAL_FILE);
         // Windows cannot replace a file that is open.
         let before = cfg!(unix).then(|| File::open(&path).ok()).flatten();

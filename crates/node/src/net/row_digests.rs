@@ -11,12 +11,11 @@ use libp2p::swarm::ConnectionId;
 use rand::seq::{IteratorRandom, SliceRandom};
 use swarmstep_protocol::{PeerKey, Signer, Verifier};
 use swarmstep_tensor::Hash;
-use swarmstep_trust::Volunteer;
+use swarmstep_trust::{OWN_NAME, Volunteer};
 use tokio::sync::Notify;
 
 use super::Network;
 use super::frame::{RowSignal, Signal, SignedDigest};
-use crate::office::OWN_NAME;
 
 /// The longest digest. With its pass and its signature it fits a signal.
 pub const MAX_ROW_DIGEST_BYTES: usize = 1400;

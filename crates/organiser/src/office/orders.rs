@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use swarmstep_node::disk::{Certainty, file};
+use swarmstep_node::invitation_id;
+use swarmstep_node::trust::{Approval, Request, Subject};
 use swarmstep_protocol::{AnchorId, Basis, Warrant};
 use swarmstep_tensor::Hash;
-use swarmstep_trust::{Approval, Request, Subject};
 
 use super::{Office, OfficeError};
-use crate::admission::invitation_id;
-use crate::disk::{Certainty, file};
 
 pub(super) const ORDERS_FILE: &str = "orders";
 pub(super) const WARRANTS_FILE: &str = "warrants";

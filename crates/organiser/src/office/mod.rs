@@ -31,24 +31,19 @@ use std::path::{Path, PathBuf};
 use std::slice::from_ref;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, InvitationId};
-use swarmstep_trust::{
+use swarmstep_node::disk::{self, Certainty, FolderError, ORIGINAL_FILE, file};
+pub use swarmstep_node::disk::{FIRST_PEER_FOLDER, KEY_FILE};
+pub use swarmstep_node::trust::OWN_NAME;
+use swarmstep_node::trust::{
     Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Revocation, SignedCharter, VolunteerKey,
 };
+use swarmstep_node::{Member, invitation_id};
+use swarmstep_protocol::{Charter, InvitationId};
 
 use self::deliveries::{DELIVERED_FILE, UNSENT_FILE};
 pub use self::orders::Risk;
 use self::orders::{ORDERS_FILE, WARRANTS_FILE};
-use crate::Member;
-use crate::admission::invitation_id;
-use crate::disk::{self, Certainty, FolderError, ORIGINAL_FILE, file};
 
-/// The file that holds the organiser's secret key.
-pub const KEY_FILE: &str = "organiser.key";
-/// Where, in the organiser's folder, the first peer's is made.
-pub const FIRST_PEER_FOLDER: &str = "first-peer";
-/// The name on the first peer's invitation, and on the one with which the organiser calls on the swarm.
-pub const OWN_NAME: &str = "organiser";
 const CHARTER_FRAGMENT: &str = "charter.unfinished";
 const PEERS_FILE: &str = "peers";
 const MEMBERS_FILE: &str = "members-seen";
@@ -300,7 +295,7 @@ impl Office {
 
     /// Where the first peer last saw others, if its folder is still in this one.
     pub fn seen_by_first_peer(&self) -> Vec<SocketAddr> {
-        disk::Addresses::of(&self.folder.join(FIRST_PEER_FOLDER)).read()
+        disk::known_addresses(&self.folder.join(FIRST_PEER_FOLDER))
     }
 
     /// The invitations that have been revoked here.
@@ -391,7 +386,7 @@ impl Office {
     /// swarm yet to give it the charter.
     pub fn prepare_peer(&self, peer_folder: &Path, name: &Name) -> Result<Invitation, OfficeError> {
         let invitation = self.invite_as(Deed::Invited, name, &[])?;
-        disk::Survey::of(peer_folder, invitation.run())?.occupy(self.charter(), &invitation)?;
+        disk::prepare_peer(peer_folder, self.charter(), &invitation)?;
         Ok(invitation)
     }
 

@@ -1,12 +1,12 @@
 //! The last list of amendments that the key has signed. The next one must include it, or the run could take either.
 
 use serde::de::DeserializeOwned;
+use swarmstep_node::Ed25519Verifier;
+use swarmstep_node::disk::{FolderError, file, format};
+use swarmstep_node::trust::{AmendmentRecord, Approval, Request};
 use swarmstep_protocol::{Amendment, Amendments, Epoch, PeerKey};
-use swarmstep_trust::{AmendmentRecord, Approval, Request};
 
 use super::{Office, OfficeError};
-use crate::Ed25519Verifier;
-use crate::disk::{FolderError, file, format};
 
 const AMENDMENTS_FILE: &str = "amendments";
 const CONFIRMED_FILE: &str = "amendments-confirmed";

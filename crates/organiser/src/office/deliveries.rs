@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::path::Path;
 
-use swarmstep_trust::{Name, Revocation, VolunteerKey};
+use swarmstep_node::disk::{self, file};
+use swarmstep_node::invitation_id;
+use swarmstep_node::trust::{Name, Revocation, VolunteerKey};
 
 use super::{Office, OfficeError};
-use crate::admission::invitation_id;
-use crate::disk::{Dossier, file};
 
 pub(super) const DELIVERED_FILE: &str = "delivered";
 pub(super) const UNSENT_FILE: &str = "unsent";
@@ -30,7 +30,7 @@ impl Office {
 
     /// The names of those undelivered that the peer in this folder lacks too.
     pub fn undelivered_to(&self, peer_folder: &Path) -> Result<BTreeSet<Name>, OfficeError> {
-        let theirs = Dossier::borrowed_from(peer_folder).revocations();
+        let theirs = disk::known_revocations(peer_folder);
         Ok(self.undelivered()?.into_iter().filter(|(_, it)| !theirs.contains(it)).map(|(name, _)| name).collect())
     }
 
