@@ -8,16 +8,18 @@ mod error;
 mod file;
 #[path = "../../crates/node/src/disk/format.rs"]
 mod format;
+#[path = "../../crates/node/src/disk/lock.rs"]
+mod lock;
 #[path = "../../crates/node/src/disk/mark.rs"]
 mod mark;
 #[path = "../../crates/node/src/disk/page.rs"]
 mod page;
-#[path = "../../crates/node/src/disk/permit.rs"]
-mod permit;
 #[path = "../../crates/node/src/disk/place.rs"]
 mod place;
 #[path = "../../crates/node/src/disk/seal_log.rs"]
 mod seal_log;
+#[path = "../../crates/node/src/disk/token.rs"]
+mod token;
 #[path = "../../crates/node/src/disk/updates.rs"]
 mod updates;
 #[path = "../../crates/node/src/disk/votes.rs"]
@@ -65,7 +67,7 @@ pub fn votes(bytes: &[u8]) {
         fs::write(folder.path().join(VOTES_FILE), file).unwrap();
         fs::write(folder.path().join(HANDOVERS_FILE), log).unwrap();
         let (mut votes, _, mut handovers) = Votes::open(folder.path()).unwrap();
-        votes.write(&VoteFile::founders(), &[first_anchor()]).unwrap();
+        votes.write(&VoteFile::founders(), &[first_anchor()], false).unwrap();
         handovers.push(first_anchor());
         assert_eq!(read_votes(folder.path()).unwrap(), (Some(VoteFile::founders()), handovers));
     }
@@ -116,7 +118,11 @@ pub fn seeds() -> Seeds {
     let folder = tempdir().unwrap();
     let mut log = SealLog::open(folder.path()).unwrap();
     log.append_all(real_seals().iter().take(3).cloned()).unwrap();
-    Votes::open(folder.path()).unwrap().0.write(&VoteFile::founders(), &[first_anchor(), first_anchor()]).unwrap();
+    Votes::open(folder.path())
+        .unwrap()
+        .0
+        .write(&VoteFile::founders(), &[first_anchor(), first_anchor()], false)
+        .unwrap();
     vec![
         ("votes", file::intact(&fs::read(folder.path().join(VOTES_FILE)).unwrap()).unwrap().to_vec()),
         ("votes", postcard::to_stdvec(&first_anchor()).unwrap()),

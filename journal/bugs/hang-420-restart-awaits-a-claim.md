@@ -14,8 +14,7 @@ The only voter, or the steward of two, has the same disk and gets the same messa
 ## Tests
 
 `five_friends_save_though_the_peer_that_stays_on_reboots_each_night`, in `crates/lab/tests/nights.rs`, is expected to fail.
-On real peers, the cases `one-peer` and `two-peers` of `make outside` fail by it.
 
 ## What is left
 
-After a reboot nothing can tell the two cases apart. A restart of the process alone could be told from a snapshot, if each vote file left its name in the machine's memory. That has not been tried.
+After a reboot nothing can tell the two cases apart. A restart of the process alone [is now told from a snapshot](../restart-token.md).

@@ -1,9 +1,11 @@
 """A loop is told how far it can rely on its epoch, what its peer waits for, and when its branch has lost."""
 
+import _posixshmem
 import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -277,9 +279,28 @@ def test_weights_that_a_recovery_gave_up_are_not_called_saved_by_the_checkpoints
     assert int(sleeper.communicate("\n", PATIENCE_S)[0]) <= forked
 
 
-def test_a_first_peer_that_restarts_alone_says_that_it_saves_once_it_is_claimed(office):
+def reboot(folder):
+    """Takes from the machine's memory the token of a folder's vote file, whose number is its last bytes."""
+    number = int.from_bytes(Path(folder, "votes").read_bytes()[-8:], "little")
+    _posixshmem.shm_unlink(f"/swarmstep-{number:x}")
+
+
+def test_a_first_peer_that_restarts_alone_with_no_reboot_saves_unclaimed(office):
+    office.init(1, checkpoint_every=2)
+    for _ in range(2):
+        first = office.first()
+        train(first, lambda first=first: first.backed)
+        first.close()
+    first = office.first()
+    for name in ("ada", "ben"):
+        office.keep_busy(office.join(name, first.address))
+    train(first, lambda: first.saved is not None)
+
+
+def test_a_first_peer_that_reboots_alone_says_that_it_saves_once_it_is_claimed(office):
     office.init(1, checkpoint_every=2)
     office.first().close()
+    reboot(office.first_folder)
     first = office.first()
     address = first.address
     for name in ("ada", "ben"):
@@ -292,9 +313,10 @@ def test_a_first_peer_that_restarts_alone_says_that_it_saves_once_it_is_claimed(
     train(first, lambda: first.saved is not None)
 
 
-def test_a_first_peer_that_restarts_alone_is_backed_once_it_is_claimed_while_it_runs(office):
+def test_a_first_peer_that_reboots_alone_is_backed_once_it_is_claimed_while_it_runs(office):
     office.init(1)
     office.first().close()
+    reboot(office.first_folder)
     first = office.first()
     train(first, lambda: first.backed or any(it["kind"] == "awaits_claim" for it in first.status()["warnings"]))
     assert not first.backed

@@ -159,7 +159,8 @@ fn friends_days(seed: u64, exit: &str, server_reboots: bool, timer: Option<Inter
             events.extend([event((day + from) * HOUR_S, "join", peer), event((day + until) * HOUR_S, exit, peer)]);
         }
         let at_s = (day + 5) * HOUR_S;
-        events.extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'kill', class = 'server', for_s = 5 }}")));
+        events
+            .extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'reboot', class = 'server', for_s = 5 }}")));
     }
     let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, timer);
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));

@@ -271,6 +271,7 @@ fn a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved() {
     let (run, first) = Run::begin("");
     Training::join(&run, &first).until(|seal| seal.closed == 1);
     drop(first);
+    swarmstep_node::disk::withdraw_claim(&run.path("first")).unwrap();
     let mut first = run.start("first", "");
     let _trainer = Training::join(&run, &first);
     first.program.says("In step with the swarm");

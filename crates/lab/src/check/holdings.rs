@@ -24,7 +24,7 @@ pub(super) struct Holding {
     pub vote_file: Option<u64>,
     /// Whether its process has been backed by a quorum at some time.
     has_had_quorum: bool,
-    /// Whether it has restarted, and has since neither been backed among three voters nor been given an order.
+    /// Whether it has restarted without a token, and has since neither been backed among three voters nor been given an order.
     is_in_doubt: bool,
     /// Whether it has been the only voter, or the steward of two, since there were last three.
     could_go_on_alone: bool,
@@ -76,6 +76,8 @@ pub(super) struct Holdings<'a> {
     troubles_s: Vec<f64>,
     /// The last anchor before an order, for as long as no peer that the organiser could dial has been online since.
     overruled: Option<&'a Anchored>,
+    /// Whether there have ever been three voters, or an order.
+    has_had_three: bool,
     keys: Keys<'a>,
     highest_epoch: u64,
     t: f64,
@@ -92,6 +94,7 @@ impl<'a> Holdings<'a> {
             backed: None,
             troubles_s: Vec::new(),
             overruled,
+            has_had_three: false,
             keys,
             highest_epoch: 0,
             t: f64::MIN,
@@ -113,6 +116,7 @@ impl<'a> Holdings<'a> {
                 self.backed = last.and_then(|last| kept(last).or(self.backed));
                 self.newest = Some((anchor, last));
                 self.newest_at_s = line.t;
+                self.has_had_three |= anchor.voters.len() >= 3 || line.peer.is_none();
                 self.peers.values_mut().for_each(|peer| peer.has_stayed = peer.is_online());
                 for (name, peer) in &mut self.peers {
                     peer.is_in_doubt &= !(line.peer.is_none() && peer.can_be_ordered(false));
@@ -133,6 +137,10 @@ impl<'a> Holdings<'a> {
         let (is_only_peer, are_three) = (self.peers.len() == 1, self.newest().is_some_and(|it| it.voters.len() >= 3));
         let peer = self.peers.entry(name).or_insert_with(|| Holding { exit: Some(Exit::End), ..Holding::default() });
         peer.is_in_doubt = match line.entry {
+            // Its machine keeps a token only while the voters are few, and may not have heard that they are so again.
+            Entry::Online if matches!(peer.exit, Some(Exit::Quit | Exit::Kill)) => {
+                peer.is_in_doubt || self.has_had_three
+            }
             Entry::Online => peer.is_in_doubt || !matches!(peer.exit, Some(Exit::Sleep | Exit::End)),
             Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } => {
                 peer.is_in_doubt && !(backed && are_three)

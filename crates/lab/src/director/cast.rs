@@ -231,6 +231,7 @@ impl Cast {
         match event.deed {
             Deed::Quit => self.remove(peer, Exit::Quit, returns),
             Deed::Kill => self.remove(peer, Exit::Kill, returns),
+            Deed::Reboot => self.remove(peer, Exit::Reboot, returns),
             Deed::Sleep => self.remove(peer, Exit::Sleep, returns),
             Deed::Wipe => harm(self, Exit::Wipe),
             Deed::Empty => {
@@ -287,7 +288,7 @@ impl Cast {
     /// Undoes what one firing did to a peer, and leaves what others did.
     pub fn undo(&mut self, peer: usize, deed: Deed, firing: u32) {
         match deed {
-            Deed::Quit | Deed::Kill | Deed::Sleep => self.bring(peer),
+            Deed::Quit | Deed::Kill | Deed::Reboot | Deed::Sleep => self.bring(peer),
             Deed::Wipe | Deed::Empty | Deed::Corrupt | Deed::Tear | Deed::Restore => {
                 self.disturbed(peer, deed, false);
                 self.bring(peer);

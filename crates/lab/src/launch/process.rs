@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use swarmstep_node::disk::{UNFINISHED, identity};
+use swarmstep_node::disk::{UNFINISHED, identity, withdraw_claim};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::sync::{mpsc, watch};
@@ -149,6 +149,7 @@ impl Keeper {
             return Err(Crash::Ended(status));
         }
         let damage = move || match how {
+            Some(Exit::Reboot) => withdraw_claim(&folder).map_err(io::Error::other),
             Some(Exit::Wipe) => disks::wipe(&folder),
             Some(Exit::Empty) => std::fs::remove_dir_all(&folder),
             Some(Exit::Corrupt) => disks::corrupt(&folder),

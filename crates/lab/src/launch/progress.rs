@@ -131,6 +131,7 @@ fn exit_word(how: Exit) -> &'static str {
     match how {
         Exit::Quit => "told to quit",
         Exit::Kill => "killed",
+        Exit::Reboot => "killed by a reboot",
         Exit::Wipe => "killed and wiped",
         Exit::Empty => "killed and given an empty folder",
         Exit::Corrupt => "killed and corrupted",

@@ -230,6 +230,8 @@ pub enum Exit {
     Quit,
     /// SIGKILL.
     Kill,
+    /// SIGKILL, and its machine's memory was lost.
+    Reboot,
     /// SIGKILL, and its disk was emptied but for its identity and invitation.
     Wipe,
     /// SIGKILL, and its folder was emptied. It has a new key from now on, and the same name and invitation.

@@ -87,6 +87,8 @@ pub enum Deed {
     Quit,
     /// SIGKILL.
     Kill,
+    /// SIGKILL, and its machine's memory is lost, so it cannot tell its disk from a snapshot.
+    Reboot,
     /// SIGKILL, and its disk is emptied but for its identity and invitation.
     Wipe,
     /// SIGKILL, and its folder is really emptied. It comes back with a new key, and the same invitation.

@@ -26,7 +26,7 @@ pub enum Write {
     Delete(Hash),
     StoreUpdate(Seal, Arc<[Payload]>),
     DeleteUpdate(Hash),
-    Votes(Box<VoteFile>, Vec<Anchor>),
+    Votes(Box<VoteFile>, Vec<Anchor>, bool),
 }
 
 #[derive(Clone, Default)]
@@ -37,6 +37,8 @@ pub struct Disk {
     pub updates: BTreeMap<Hash, (Seal, Arc<[Payload]>)>,
     pub votes: Option<VoteFile>,
     pub handovers: Vec<Anchor>,
+    /// Whether the machine's memory has a token for this vote file. A reboot loses it, and no other file has it.
+    pub has_token: bool,
     pub remembered: Vec<SocketAddr>,
     /// While it is full, nothing can be written.
     pub full: bool,
@@ -85,9 +87,9 @@ impl Disk {
             Write::Mark(epoch) => self.mark = epoch,
             Write::Store(file) => drop(self.files.insert(file.seal.hash(), file)),
             Write::StoreUpdate(seal, update) => drop(self.updates.insert(seal.hash(), (seal, update))),
-            Write::Votes(file, handovers) => {
+            Write::Votes(file, handovers, is_vouched) => {
                 self.handovers.extend(handovers);
-                self.votes = Some(*file);
+                (self.votes, self.has_token) = (Some(*file), is_vouched);
             }
         }
         true
@@ -120,7 +122,7 @@ impl Disk {
     /// Goes back to what was on it earlier. A vote file that is copied back is not in its old place.
     pub fn restore(&mut self, mut earlier: Self, by_copy: bool) {
         earlier.votes = earlier.votes.map(|file| if by_copy { file.copied() } else { file });
-        *self = Self { full: self.full, slow: self.slow, faults: self.faults, ..earlier };
+        *self = Self { full: self.full, slow: self.slow, faults: self.faults, has_token: false, ..earlier };
     }
 
     /// Cuts every stored state and update in half.

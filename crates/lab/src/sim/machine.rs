@@ -59,8 +59,6 @@ pub struct Machine {
     pub key: PeerKey,
     pass: Pass,
     pub disk: Disk,
-    /// Its first start is on a new folder. Nobody claims it for a later one.
-    has_run: bool,
     pub backups: Backups<Disk>,
     /// Whether an event has filled its disk.
     pub is_filled: bool,
@@ -84,10 +82,10 @@ impl Machine {
             enrolled,
             key: PeerKey(rng.random()),
             pass: Pass::default(),
-            disk: Disk::default(),
+            // Its first start is on a new folder. Nobody claims it for a later one.
+            disk: Disk { has_token: true, ..Disk::default() },
             backups: Backups::default(),
             is_filled: false,
-            has_run: false,
             meter: Meter::default(),
             process: None,
             now: Duration::ZERO,
@@ -120,7 +118,7 @@ impl Machine {
             unreadable: None,
             votes: self.disk.votes.clone(),
             handovers: self.disk.handovers.clone(),
-            is_claimed: !std::mem::replace(&mut self.has_run, true),
+            is_claimed: self.disk.has_token,
             history_bytes: HISTORY_STATES * invitation.charter.state_bytes(),
         };
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);

@@ -46,7 +46,7 @@ impl Meter {
             Action::Run(_, Work::Store { seal, state: chunks, .. } | Work::StoreUpdate { seal, update: chunks }) => {
                 synced_size(&seal.unchecked()) + size(chunks)
             }
-            Action::Run(_, Work::Votes { file, handovers }) => synced_size(&(file, handovers)),
+            Action::Run(_, Work::Votes { file, handovers, .. }) => synced_size(&(file, handovers)),
             Action::Run(_, Work::Mark(epoch)) => synced_size(epoch),
             Action::Log(seal) => synced_size(&seal.unchecked()),
             Action::Remember(addresses) => synced_size(addresses),

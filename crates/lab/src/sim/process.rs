@@ -226,8 +226,9 @@ impl Process {
                 self.use_disk(now, update_s, DiskWork::LoadUpdate(job, seal.hash()));
                 return Ok(());
             }
-            Work::Votes { file, handovers } => {
-                self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Votes(file, handovers)));
+            Work::Votes { file, handovers, is_vouched } => {
+                let write = Write::Votes(file, handovers, is_vouched);
+                self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), write));
                 return Ok(());
             }
             Work::List => {

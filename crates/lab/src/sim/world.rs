@@ -278,6 +278,7 @@ impl<'a> World<'a> {
                 self.stop(index, false)?;
                 let Machine { disk, rng, .. } = &mut self.machines[index];
                 match how {
+                    Exit::Reboot => disk.has_token = false,
                     Exit::Wipe => disk.wipe(),
                     Exit::Empty => self.empty_folder(index),
                     Exit::Corrupt => disk.corrupt(rng),

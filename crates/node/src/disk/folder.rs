@@ -100,7 +100,7 @@ pub fn vouch(folder: &Path) -> Result<bool, FolderError> {
     if !is_of_few_voters(folder)? {
         return Ok(false);
     }
-    permit::grant(folder)?.then_some(true).ok_or_else(|| FolderError::NoMemoryForClaim(folder.into()))
+    Votes::vouch(folder)?.then_some(true).ok_or_else(|| FolderError::NoMemoryForClaim(folder.into()))
 }
 
 /// The same for a peer that is running. False if it has not taken the word, which it does only if it waits for one.
@@ -222,8 +222,7 @@ impl Survey {
         let outer_mark = OuterMark::new(&self.mark_places, charter.run().id, folder, self.identity.key());
         let inner = mark.read()?;
         let marked = inner.max(outer_mark.read());
-        // A permit that was never used is false by now, if this machine knows that its peer has got further.
-        let is_claimed = permit::take(folder) && inner == marked;
+        permit::take_offer(folder);
         // A peer that cannot write its mark tells no new epoch, and can still serve what it holds.
         mark.repair(marked).unwrap_or_else(|error| warn!("{error}"));
         outer_mark.write(marked);
@@ -231,7 +230,12 @@ impl Survey {
         let mut unreadable = Unreadable::default();
         let (states, stored) = States::open(folder, &mut unreadable.states)?;
         let (updates, journal) = Updates::open(folder, &mut unreadable.updates)?;
-        let (votes, vote_file, handovers) = Votes::open(folder)?;
+        let (mut votes, vote_file, handovers) = Votes::open(folder)?;
+        // A token is false if this machine knows that its peer has got further in another folder.
+        if inner < marked {
+            votes.tokens.give_up();
+        }
+        let is_claimed = votes.tokens.vouch();
         let found = Found { mark: marked, stored, updates: journal, votes: vote_file, handovers, is_claimed };
         let addresses = Addresses::of(folder);
         Ok(Folder {

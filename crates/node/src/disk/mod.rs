@@ -18,9 +18,8 @@
 //! | `first-weights.safetensors` | the weights at epoch 0, if the peer was there then |
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
-//! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next, and each anchor that changed the voters |
+//! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next and the number of its [token], and each anchor that changed the voters |
 //! | `votes.place` | where the newest vote file was written, which shows an older one that is moved back |
-//! | `claimed` | the name of a token in memory; from `init` or `claim` until the next start, which may then seat enough voters to save |
 //! | `claimed.now` | nothing; from a `claim` of a running peer until that has seen it |
 //! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
@@ -52,6 +51,7 @@ mod seal_log;
 mod states;
 #[cfg(test)]
 mod tests;
+mod token;
 mod traffic;
 mod unreadable;
 mod updates;
@@ -88,4 +88,4 @@ pub use states::state_files;
 pub(crate) use states::{last_stored_epoch, read_state, stored_seals, write_spare_state};
 pub(crate) use traffic::TrafficFile;
 pub use updates::{UPDATES_FOLDER, update_files};
-pub use votes::{VOTES_FILE, make_founder, make_portable_founder, read_votes};
+pub use votes::{VOTES_FILE, make_founder, make_portable_founder, read_votes, withdraw_claim};

@@ -13,7 +13,8 @@ use tracing::warn;
 
 use super::error::FolderError;
 use super::place::{Place, Witness};
-use super::{file, format, permit};
+use super::token::Tokens;
+use super::{file, format};
 
 /// The file that holds the newest anchor, and this peer's votes on the next.
 pub const VOTES_FILE: &str = "votes";
@@ -39,8 +40,7 @@ pub fn make_founder(folder: &Path) -> Result<(), FolderError> {
     if folder.join(VOTES_FILE).exists() {
         return Ok(());
     }
-    write_here(folder, &VoteFile::founders())?;
-    permit::grant(folder).map(drop)
+    write_here(folder, &VoteFile::founders(), &mut Tokens::none(), true)
 }
 
 /// The same, in a new folder that is likely to be copied to another machine. Where that would leave no trace, the folder
@@ -48,17 +48,29 @@ pub fn make_founder(folder: &Path) -> Result<(), FolderError> {
 pub fn make_portable_founder(folder: &Path) -> Result<bool, FolderError> {
     let shows_copies = Witness::post(folder).is_some();
     match shows_copies {
-        true => write_here(folder, &VoteFile::founders())?,
-        false => _ = write_file(folder, &VoteFile::founders(), |_| Home::Nowhere)?,
+        true => write_here(folder, &VoteFile::founders(), &mut Tokens::none(), true)?,
+        false => _ = write_file(folder, &VoteFile::founders(), rand::random(), |_| Home::Nowhere)?,
     }
-    permit::grant(folder).map(|_| shows_copies)
+    Ok(shows_copies)
 }
 
-fn write_here(folder: &Path, votes: &VoteFile) -> Result<(), FolderError> {
+/// Has this machine forget that the vote file of a peer that is not running is the newest, as a reboot does.
+pub fn withdraw_claim(folder: &Path) -> Result<(), FolderError> {
+    read_file(folder).map(|found| tokens_of(found.as_ref()).give_up())
+}
+
+fn tokens_of(found: Option<&(VoteFile, Option<u64>)>) -> Tokens {
+    found.and_then(|(_, number)| *number).map_or_else(Tokens::none, Tokens::take)
+}
+
+fn write_here(folder: &Path, votes: &VoteFile, tokens: &mut Tokens, is_vouched: bool) -> Result<(), FolderError> {
     let witness = votes.is_only_voters().then(|| Witness::post(folder)).flatten();
-    if !write_file(folder, votes, |place| Home::At(place, witness.clone()))? {
-        write_file(folder, votes, |_| Home::Anywhere)?;
-    }
+    tokens.pass_on(is_vouched, |number| {
+        match write_file(folder, votes, number, |place| Home::At(place, witness.clone()))? {
+            true => Ok(()),
+            false => write_file(folder, votes, number, |_| Home::Anywhere).map(drop),
+        }
+    })?;
     if witness.is_none() {
         Witness::dismiss(folder);
     }
@@ -66,12 +78,18 @@ fn write_here(folder: &Path, votes: &VoteFile) -> Result<(), FolderError> {
 }
 
 /// Says whether the file is still in the same place once it has its name.
-fn write_file(folder: &Path, votes: &VoteFile, home: impl FnOnce(Place) -> Home) -> Result<bool, FolderError> {
+fn write_file(
+    folder: &Path,
+    votes: &VoteFile,
+    number: u64,
+    home: impl FnOnce(Place) -> Home,
+) -> Result<bool, FolderError> {
     let (path, mut written) = (folder.join(VOTES_FILE), None);
     let fill = |file: &mut File| {
         let place = written.insert(Place::of(file, folder)?).clone();
         place.drop_note_of_twin(folder)?;
-        file.write_all(&file::checksummed(&(votes, home(place))))
+        // The number comes last, where older programs pass over it.
+        file.write_all(&file::checksummed(&(votes, home(place), number.to_le_bytes())))
     };
     // Windows cannot replace a file that is open.
     let before = cfg!(unix).then(|| File::open(&path).ok()).flatten();
@@ -94,15 +112,21 @@ pub(super) fn retire(replaced: &File) -> io::Result<()> {
     replaced.set_modified(RETIRED).and_then(|()| replaced.sync_all())
 }
 
-/// `None` if there is no vote file, or a damaged one.
-fn read_file(folder: &Path) -> io::Result<Option<VoteFile>> {
-    let (path, mut bytes) = (folder.join(VOTES_FILE), Vec::new());
-    let mut file = match File::open(&path) {
+/// The vote file, and its number unless an older program wrote it. `None` if there is no vote file, or a damaged one.
+fn read_file(folder: &Path) -> Result<Option<(VoteFile, Option<u64>)>, FolderError> {
+    let path = folder.join(VOTES_FILE);
+    read_file_at(&path, folder).map_err(FolderError::at(&path))
+}
+
+fn read_file_at(path: &Path, folder: &Path) -> io::Result<Option<(VoteFile, Option<u64>)>> {
+    let mut bytes = Vec::new();
+    let mut file = match File::open(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
     file.read_to_end(&mut bytes)?;
-    let Some((votes, home)) = file::verified::<(VoteFile, Home)>(&bytes) else {
+    let decoded = file::intact(&bytes).and_then(|bytes| postcard::take_from_bytes::<(VoteFile, Home)>(bytes).ok());
+    let Some(((votes, home), rest)) = decoded else {
         warn!("{} is damaged, so this peer votes as a new one", path.display());
         return Ok(None);
     };
@@ -116,12 +140,20 @@ fn read_file(folder: &Path) -> io::Result<Option<VoteFile>> {
         Home::Anywhere => true,
     };
     let is_retired = file.metadata()?.modified().is_ok_and(|at| at == RETIRED);
-    Ok(Some(if is_home && !is_retired { votes } else { votes.copied() }))
+    let number = rest.first_chunk().copied().map(u64::from_le_bytes);
+    Ok(Some((if is_home && !is_retired { votes } else { votes.copied() }, number)))
 }
 
 /// The vote file in `folder` if it is intact, and the handovers up to the first that is not. Nothing is changed.
 pub fn read_votes(folder: &Path) -> Result<(Option<VoteFile>, Vec<Anchor>), FolderError> {
-    Votes::read(folder).map(|(_, file, handovers)| (file, handovers))
+    Ok((read_file(folder)?.map(|(file, _)| file), read_handovers(folder)?.0))
+}
+
+/// Those handovers, and where the last of them ends.
+fn read_handovers(folder: &Path) -> Result<(Vec<Anchor>, u64), FolderError> {
+    let log = file::read(&folder.join(HANDOVERS_FILE))?.unwrap_or_default();
+    let (handovers, rest) = split_log(&log);
+    Ok((handovers, (log.len() - rest.len()) as u64))
 }
 
 /// The handovers up to the first record that is not one, and the rest of the log.
@@ -155,6 +187,7 @@ pub(crate) struct Votes {
     handover_bytes: u64,
     /// The handovers of writes whose vote file then failed. The next write brings them again.
     appended: Vec<Anchor>,
+    pub(super) tokens: Tokens,
 }
 
 impl Votes {
@@ -168,8 +201,12 @@ impl Votes {
     pub(super) fn open(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {
         // The last life may have been killed between naming the file and syncing the name. Its votes may now be sent.
         file::sync_name(&folder.join(VOTES_FILE)).map_err(FolderError::at(folder))?;
-        let (votes, file, handovers) = Self::read(folder)?;
+        let (found, (handovers, handover_bytes)) = (read_file(folder)?, read_handovers(folder)?);
+        let (tokens, file) = (tokens_of(found.as_ref()), found.map(|(file, _)| file));
+        let mut votes = Self { folder: folder.into(), handover_bytes, appended: Vec::new(), tokens };
         if file.as_ref().is_some_and(|file| file.claimed().is_some()) {
+            // A copy has its original's number.
+            votes.tokens.give_up();
             warn!(
                 "{0} has been copied or restored, so it votes only once the other voters have seated it again. If they \
                  cannot, and no other copy has run since or ever will, stop this peer and run: swarmstep claim --dir {0}",
@@ -189,26 +226,29 @@ impl Votes {
 
     /// The caller holds the folder's lock.
     pub(super) fn claim(folder: &Path) -> Result<bool, FolderError> {
-        let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
-        let Some(file) = found.and_then(|file| file.claimed()) else { return Ok(false) };
+        let Some(file) = read_file(folder)?.and_then(|(file, _)| file.claimed()) else { return Ok(false) };
+        withdraw_claim(folder)?;
         // A copy by hard links shares its witness with the original, whose deletion would disturb it.
         Witness::dismiss(folder);
-        write_here(folder, &file).map(|()| true)
+        write_here(folder, &file, &mut Tokens::none(), false).map(|()| true)
     }
 
-    fn read(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {
-        let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
-        let log = file::read(&folder.join(HANDOVERS_FILE))?.unwrap_or_default();
-        let (handovers, rest) = split_log(&log);
-        Ok((
-            Self { folder: folder.into(), handover_bytes: (log.len() - rest.len()) as u64, appended: Vec::new() },
-            found,
-            handovers,
-        ))
+    /// Gives the vote file a token, on its user's word. False if this machine has no memory in which to keep one. The
+    /// caller holds the folder's lock, and has claimed a copy.
+    pub(super) fn vouch(folder: &Path) -> Result<bool, FolderError> {
+        let found = read_file(folder)?.filter(|(file, _)| file.claimed().is_none());
+        let mut tokens = tokens_of(found.as_ref());
+        found.map_or(Ok(()), |(file, _)| write_here(folder, &file, &mut tokens, true))?;
+        Ok(tokens.vouch())
     }
 
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
-    pub(crate) fn write(&mut self, votes: &VoteFile, handovers: &[Anchor]) -> Result<(), FolderError> {
+    pub(crate) fn write(
+        &mut self,
+        votes: &VoteFile,
+        handovers: &[Anchor],
+        is_vouched: bool,
+    ) -> Result<(), FolderError> {
         raise_format_for(&self.folder, handovers.iter().chain(votes.newest()))?;
         if let Some(format) = votes.format_of_records() {
             format::raise(&self.folder, format)?;
@@ -219,7 +259,7 @@ impl Votes {
             self.append(&path, &new).map_err(FolderError::at(&path))?;
             self.appended.extend(new);
         }
-        write_here(&self.folder, votes).inspect(|()| self.appended.clear())
+        write_here(&self.folder, votes, &mut self.tokens, is_vouched).inspect(|()| self.appended.clear())
     }
 
     fn append(&mut self, path: &Path, handovers: &[Anchor]) -> io::Result<()> {

@@ -138,7 +138,9 @@ impl Driver {
                 self.storage.updates.submit(storage::UpdateTask::Store(job, seal, update.iter().map(page).collect()));
             }
             Work::LoadUpdate(seal) => self.storage.updates.submit(storage::UpdateTask::Load(job, seal)),
-            Work::Votes { file, handovers } => self.storage.votes.submit((job, file, handovers)),
+            Work::Votes { file, handovers, is_vouched } => {
+                self.storage.votes.submit((job, file, handovers, is_vouched))
+            }
             Work::Recall(chunks) => self.shelving.submit(shelving::Task::Recall(job, weak_pages(&chunks))),
         }
     }

@@ -41,7 +41,7 @@ pub(super) enum UpdateTask {
 
 pub(super) struct Storage {
     pub marks: Worker<(JobId, Epoch)>,
-    pub votes: Worker<(JobId, Box<VoteFile>, Vec<Anchor>)>,
+    pub votes: Worker<(JobId, Box<VoteFile>, Vec<Anchor>, bool)>,
     pub updates: Worker<UpdateTask>,
     pub files: Worker<Task>,
     _lock: Arc<Lock>,
@@ -71,8 +71,9 @@ impl Storage {
             let marked = may_write.and_then(|()| mark.write(epoch)).map(|()| outer_mark.write(epoch));
             reports.finish(job, format_args!("mark epoch {epoch}"), marked.map(|()| Vec::new()));
         })?;
-        let votes = Worker::spawn("votes", reports, move |(job, file, handovers): (_, Box<_>, Vec<_>), reports| {
-            let written = lock_for_votes.renew().and_then(|()| votes.write(&file, &handovers));
+        let votes = Worker::spawn("votes", reports, move |task: (_, Box<_>, Vec<_>, _), reports| {
+            let (job, file, handovers, is_vouched) = task;
+            let written = lock_for_votes.renew().and_then(|()| votes.write(&file, &handovers, is_vouched));
             reports.finish(job, "write the vote file", written.map(|()| Vec::new()));
         })?;
         let (run, clock, mut journal) = (charter.clone(), Clock::start(), JournalCheck::default());

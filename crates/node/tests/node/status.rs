@@ -5,7 +5,7 @@ use std::fs;
 use std::net::TcpListener;
 
 use swarmstep_node::Ed25519Verifier;
-use swarmstep_node::disk::{MARK_FILES, read_seals, vouch_for_running};
+use swarmstep_node::disk::{MARK_FILES, read_seals, vouch_for_running, withdraw_claim};
 use swarmstep_node::status::{Phase, Wait, Warning};
 use swarmstep_node::{Config, JoinError, Status, StopError};
 use swarmstep_protocol::Note;
@@ -133,6 +133,7 @@ fn a_peer_without_a_vote_waits_for_the_only_voter_says_so_and_is_backed_once_tha
     assert_eq!(waiting.waits_for, Some(Wait::Quorum { present: 0, needed: 1, voters: 1, goes_on: false }));
     assert_eq!((waiting.phase, waiting.epoch, waiting.backed_epoch), (Phase::Waiting, None, None));
 
+    withdraw_claim(folders[0].path()).unwrap();
     let first = Volunteer::start(Config { listen: swarm, public_address: Some(swarm), ..founder(folders[0].path()) });
     // The voter is in doubt. Anchors are made, and call nothing backed.
     let began = status_when(&second.node.handle(), |status| status.epoch.is_some());

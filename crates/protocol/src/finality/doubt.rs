@@ -15,7 +15,7 @@ use crate::types::time::Time;
 
 /// What one life of a peer knows of its own disk.
 pub(super) struct Doubt {
-    is_lifted: bool,
+    pub is_lifted: bool,
     /// Whether it has had a quorum while it was free of doubt. One that it had in doubt shows nothing about its disk.
     pub is_current: bool,
 }

@@ -201,7 +201,8 @@ impl Anchoring {
             self.follower.advance(cx, position, &self.rounds, &mut self.file);
             self.leader.advance(cx, position, &self.rounds)
         });
-        self.file.advance(cx);
+        // Only a voter that a start would put in doubt needs its machine to remember that it was in none.
+        self.file.advance(cx, cx.anchors.could_have_gone_on_alone(cx.me.id.key) && self.follower.doubt.is_lifted);
         made
     }
 

@@ -146,7 +146,8 @@ impl FileWriter {
         self.wanted = VoteFile { newest, saved, records, is_alone, former, ..VoteFile::blank(self.wanted.id) };
     }
 
-    pub fn advance(&mut self, cx: &mut Context) {
+    /// See [`Work::Votes::is_vouched`].
+    pub fn advance(&mut self, cx: &mut Context, is_vouched: bool) {
         let rested = self.failed_at.is_none_or(|at| cx.now - at >= RETRY);
         let lacks_warrant = cx.anchors.written_warrants().count() < cx.anchors.warrants().len();
         // Only a write that succeeds ends a failure, so one is made even if nothing is left to change.
@@ -160,7 +161,7 @@ impl FileWriter {
             let file = Box::new(self.wanted.clone());
             self.extras = cx.anchors.unwritten.len();
             self.trying_since.get_or_insert(cx.now);
-            self.writing = Some((cx.run(Work::Votes { file, handovers }), self.wanted.clone()));
+            self.writing = Some((cx.run(Work::Votes { file, handovers, is_vouched }), self.wanted.clone()));
             self.began = cx.now;
         }
     }
@@ -196,7 +197,7 @@ mod tests {
     use crate::wire::action::Action;
 
     fn write(writer: &mut FileWriter, cx: &mut Context, succeeds: bool) {
-        writer.advance(cx);
+        writer.advance(cx, false);
         while let Some(action) = cx.actions.pop_front() {
             if let Action::Run(job, Work::Votes { .. }) = action {
                 writer.on_finished(cx, job, succeeds);

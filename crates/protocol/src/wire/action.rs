@@ -227,6 +227,9 @@ pub enum Work {
         file: Box<VoteFile>,
         /// Those since the last file that was written, after any new shortcuts and handovers from a gap.
         handovers: Vec<Anchor>,
+        /// Whether a start that finds this very file, with no reboot between, [is claimed](crate::Start::is_claimed). No
+        /// earlier file may count so once this work has ended.
+        is_vouched: bool,
     },
     /// Brings chunks back into memory, after any earlier [`Shelve`](Action::Shelve) has ended. Gives nothing.
     Recall(Arc<[Payload]>),

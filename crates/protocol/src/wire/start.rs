@@ -46,7 +46,8 @@ pub struct Start {
     pub votes: Option<VoteFile>,
     /// The handovers on its disk, in the order in which they were written.
     pub handovers: Vec<Anchor>,
-    /// Whether its user has said, since its last start, that no later copy of its disk has run.
+    /// Whether no later copy of its disk has run. Its user has said so since its last start, or its machine remembers that
+    /// the vote file is the last that was written, and that it was [vouched for](crate::Work::Votes::is_vouched).
     pub is_claimed: bool,
     /// How much of the disk the checkpoints before the saved one may take.
     pub history_bytes: u64,

@@ -12,6 +12,8 @@ use super::*;
 
 mod format;
 mod outer_mark;
+#[cfg(target_os = "linux")]
+mod token;
 mod updates;
 mod votes;
 

@@ -57,35 +57,17 @@ fn a_place_that_cannot_be_written_is_passed_over_and_stops_no_peer() {
 }
 
 #[test]
-fn a_claim_is_good_for_one_start_and_not_once_the_peer_has_got_further_elsewhere() {
+fn a_token_is_false_once_the_peer_has_got_further_elsewhere() {
     let home = tempdir().unwrap();
     let [folder, moved, place] = ["peer", "moved", "marks"].map(|name| home.path().join(name));
     let places = [place];
     let is_claimed = || start(&folder, &places).found.is_claimed;
     assert!(!is_claimed() && !vouch(&folder).unwrap());
     make_founder(&folder).unwrap();
-    assert_eq!([is_claimed(), is_claimed()], [true, false]);
-    assert!(vouch(&folder).unwrap());
-    assert_eq!([is_claimed(), is_claimed()], [true, false]);
-
-    assert!(vouch(&folder).unwrap());
+    assert!(is_claimed());
     fs::create_dir(&moved).unwrap();
     fs::copy(folder.join(IDENTITY_FILE), moved.join(IDENTITY_FILE)).unwrap();
     live(&moved, &places, Some(20));
-    assert!(!is_claimed());
-}
-
-#[test]
-fn a_snapshot_brings_no_claim_back_that_has_been_used() {
-    use super::super::permit::{OFFER_FILE, PERMIT_FILE, take_offer};
-    let home = tempdir().unwrap();
-    let (folder, permit) = (home.path(), home.path().join(PERMIT_FILE));
-    let is_claimed = || start(folder, &[]).found.is_claimed;
-    assert!(!is_claimed());
-    make_founder(folder).unwrap();
-    let snapshot = fs::read(&permit).unwrap();
-    assert!(is_claimed());
-    fs::write(&permit, snapshot).unwrap();
-    fs::write(folder.join(OFFER_FILE), []).unwrap();
-    assert!(!is_claimed() && !take_offer(folder));
+    // The first of these starts repairs the mark.
+    assert_eq!([is_claimed(), is_claimed()], [false, false]);
 }

@@ -12,7 +12,11 @@ fn write(home: &Path, numbers: &[u64]) {
         let body = AnchorBody { id: AnchorId { era: 0, number }, ..AnchorBody::clone(&first.body) };
         Anchor { body: body.into(), ..first.clone() }
     };
-    open(home).unwrap().votes.write(&VoteFile::founders(), &Vec::from_iter(numbers.iter().map(handover))).unwrap();
+    open(home)
+        .unwrap()
+        .votes
+        .write(&VoteFile::founders(), &Vec::from_iter(numbers.iter().map(handover)), false)
+        .unwrap();
 }
 
 fn handovers(home: &Path) -> Vec<u64> {
@@ -33,9 +37,9 @@ fn a_handover_is_written_once_however_often_its_vote_file_fails() {
     let home = tempdir().unwrap();
     let (mut folder, obstacle) = (open(home.path()).unwrap(), home.path().join("votes.unfinished"));
     fs::create_dir(&obstacle).unwrap();
-    assert!((0..3).all(|_| folder.votes.write(&VoteFile::founders(), &[overruled()]).is_err()));
+    assert!((0..3).all(|_| folder.votes.write(&VoteFile::founders(), &[overruled()], false).is_err()));
     fs::remove_dir(obstacle).unwrap();
-    folder.votes.write(&VoteFile::founders(), &[overruled()]).unwrap();
+    folder.votes.write(&VoteFile::founders(), &[overruled()], false).unwrap();
     assert_eq!(read_votes(home.path()).unwrap().1, [overruled()]);
 }
 
@@ -92,7 +96,7 @@ fn a_folder_of_format_3_or_4_is_raised_to_5_before_it_holds_a_warrant() {
         let home = tempdir().unwrap();
         write(home.path(), &[1]);
         edit(&home.path().join("charter"), |bytes| bytes["swarmstep format ".len()] = b'0' + old);
-        let write_warrant = || open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[warrant()]);
+        let write_warrant = || open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[warrant()], false);
         let obstacle = home.path().join("charter.unfinished");
         fs::create_dir(&obstacle).unwrap();
         assert!(write_warrant().is_err());
@@ -107,7 +111,7 @@ fn a_folder_of_format_3_or_4_is_raised_to_5_before_it_holds_a_warrant() {
 #[test]
 fn a_folder_with_an_overruled_anchor_opens_and_keeps_its_vote_and_the_later_handovers() {
     let home = tempdir().unwrap();
-    open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[overruled()]).unwrap();
+    open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[overruled()], false).unwrap();
     write(home.path(), &[1]);
     assert_eq!(handovers(home.path()), [0, 1]);
     assert_eq!(open(home.path()).unwrap().found.votes, Some(VoteFile::founders()));
@@ -144,7 +148,7 @@ fn the_vote_file_is_not_written_if_its_handovers_cannot_be() {
     let mut votes = open(home.path()).unwrap().votes;
     fs::create_dir(home.path().join(HANDOVERS_FILE)).unwrap();
     let handover = AnchorLog::new(&charter("ours"), PeerKey([0; 32])).anchor().clone();
-    assert!(votes.write(&VoteFile::founders(), &[handover]).is_err());
+    assert!(votes.write(&VoteFile::founders(), &[handover], false).is_err());
     assert!(!home.path().join(VOTES_FILE).exists());
 }
 
@@ -174,7 +178,7 @@ impl Shell {
     }
 
     fn vote(&self) {
-        open(&self.0.path().join("peer")).unwrap().votes.write(&self.1, &[]).unwrap();
+        open(&self.0.path().join("peer")).unwrap().votes.write(&self.1, &[], false).unwrap();
     }
 
     fn run(&self, line: &str) {
