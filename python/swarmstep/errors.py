@@ -29,8 +29,12 @@ class DataSetError(SwarmstepError):
     """The data set is too small for distinct rows, is not the run's, or its batches are being miscounted."""
 
 
-class WeightError(SwarmstepError):
-    """What a batch's loss is the mean of cannot be told, so the loop must say it."""
+class LossError(SwarmstepError):
+    """With this loss function the swarm's update would not be one process's."""
+
+
+WeightError = LossError
+"""Its earlier name."""
 
 
 class JobError(SwarmstepError):

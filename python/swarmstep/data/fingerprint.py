@@ -1,7 +1,8 @@
 """A data set's fingerprint, by which a peer tells whether it has the organiser's rows in the organiser's order.
 
 It has a root of the rows' hashes for each shard. Data that does not match may still be the run's, rounded otherwise
-or under another folder, so it also has a summary of each part. It says nothing of any single row.
+or under another folder, so it also has a summary of each part. That says nothing of any single row. It may also have
+the figures of the organiser's loss, which training/reference.py makes and compares.
 """
 
 import base64
@@ -10,7 +11,7 @@ import json
 import os
 import warnings
 from collections.abc import Callable, Iterator, Sized
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -18,6 +19,12 @@ from ..errors import DataSetError
 from . import old_fingerprint, paths, summary
 from .plain import ADVICE, TEXT, NotPlainError, Reader, is_only_a_length
 from .summary import Hashes, Part, Root, Sample, Sketch
+
+if TYPE_CHECKING:
+    from torch import nn
+
+    from ..training.objective import Loss
+    from ..training.probe import Collate
 
 FORMAT = "swarmstep fingerprint 2"
 SKETCH_SUMS = 32
@@ -27,13 +34,35 @@ SAME_ORDER = "every peer needs the organiser's data in the same order"
 AS_THEY_WERE = "If you have that, and change the rows on purpose, pass them here as they were before the change"
 
 
-def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
+def save_fingerprint(
+    data: Sized,
+    path: str | os.PathLike[str],
+    *,
+    rows: Sized | None = None,
+    model: "nn.Module | None" = None,
+    loss: "Loss | None" = None,
+    collate: "Collate | None" = None,
+    batch_size: int | None = None,
+    loss_tolerance: float | None = None,
+    loss_scale: float = 1.0,
+) -> None:
     """Reads all of `data`, and writes the file that `fingerprint` names in a run's TOML file.
 
-    `data` is what the volunteers' loops give to `sampler` or `draw`: an array, a tensor, a list, a `datasets.Dataset`
-    or one of its columns, or a `TensorDataset`, `Subset` or `ConcatDataset` of those. It replaces a file that this
-    function wrote, and raises `FileExistsError` for any other.
+    `data` is what the volunteers give to `minimize` or `draw`: an array, a tensor, a list, a `datasets.Dataset` or one
+    of its columns, or a `TensorDataset`, `Subset` or `ConcatDataset` of those. For a `Dataset` of your own, `rows` is
+    the plain data that it is made from. It replaces a file that this function wrote, and raises `FileExistsError` for
+    any other.
+
+    With `model` and `loss`, and `collate` and `loss_scale` as for `minimize`, it also checks the loss, on some hundred
+    small batches, and raises `LossError` if that fails. The file then has the loss, the count and a sketch of the
+    gradient for six pairs of rows, and a volunteer whose function gives others is refused. The model is left as it
+    was, and must have the run's frozen weights. Give `batch_size` and `loss_tolerance` if the TOML file has them.
     """
+    if (model is None) != (loss is None):
+        raise TypeError("give both the model and the loss function, or neither")
+    examples, data = data, data if rows is None else rows
+    if len(examples) != len(data):
+        raise DataSetError(f"the data set has {len(examples)} rows, and `rows` has {len(data)}")
     if os.path.lexists(path) and not _is_fingerprint(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and is no fingerprint: remove it first")
     if is_only_a_length(data) or not len(data):
@@ -44,7 +73,13 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
         except summary.TooManyPartsError:
             noted = _describe(data, Reader(splits_rows=False))
     except NotPlainError as error:
-        raise DataSetError(f"{error}: give this function and sampler() {ADVICE}") from None
+        raise DataSetError(f"{error}: give this function and minimize(), as `rows`, {ADVICE}") from None
+    if model is not None and loss is not None:
+        # It needs PyTorch, and the rest of this file does not.
+        from ..training import reference
+
+        terms = reference.Terms(batch_size, loss_tolerance)
+        noted["loss"] = reference.describe(model, loss, examples, collate, terms, loss_scale)
     with open(path, "w", encoding="utf-8") as file:
         file.write(_serialise(noted))
 
@@ -77,7 +112,7 @@ def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
 def _too_alike() -> DataSetError:
     return DataSetError(
         "these rows cannot be told apart, as they hold no numbers or text, or are nearly all alike: give this function "
-        "and sampler() what they are made from, such as the list of their files"
+        "and minimize(), as `rows`, what they are made from, such as the list of their files"
     )
 
 
@@ -147,7 +182,7 @@ class Verdict:
 
     @classmethod
     def not_plain(cls, reason: object) -> "Verdict":
-        advice = f"give sampler() or draw() {ADVICE}, as the organiser did"
+        advice = f"give minimize(rows=...) or draw() {ADVICE}, as the organiser did"
         return cls(doubts=[f"the data set was not compared with the run's, as {reason}: {advice}"], is_compared=False)
 
     def tell(self) -> None:

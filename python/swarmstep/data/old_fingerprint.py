@@ -65,7 +65,7 @@ def check(noted: dict[str, Any], data: Sized) -> None:
     try:
         ours = _read(data, {name.removesuffix(OTHER_WAY) for name in noted["parts"]})
     except _NotPlainError as error:
-        advice = f"give sampler() or draw() {ADVICE}, as the organiser did"
+        advice = f"give minimize(rows=...) or draw() {ADVICE}, as the organiser did"
         return warnings.warn(f"the data set was not compared with the run's, as {error}: {advice}", stacklevel=3)
     theirs = {name: text for name, text in noted["parts"].items() if name in ours}
     if not theirs:

@@ -103,7 +103,7 @@ class LoaderWatch:
             rows = expected.popleft() if expected else None
             batch = method(reference(), *arguments, **keywords)
             if rows is not None and not self.has_passed:
-                self._look(batch, rows)
+                self.look(batch, rows)
             return batch
 
         if method is not None:
@@ -113,7 +113,9 @@ class LoaderWatch:
         if not self.has_passed:
             self._expected.append(rows)
 
-    def _look(self, batch: Any, rows: Indices) -> None:
+    def look(self, batch: Any, rows: Indices) -> None:
+        if self.has_passed:
+            return
         places = np.arange(min(len(rows), WATCHED_ROWS))
         misplaced = 0
         for fetched in _uncollated(batch, len(rows)):
@@ -126,7 +128,7 @@ class LoaderWatch:
         if self._is_wrong:
             raise DataSetError(
                 "the DataLoader's data set gives the run's rows in another order, so rows would count twice: every "
-                "peer needs the organiser's data in the same order. Leave out any shuffle, as the sampler shuffles"
+                "peer needs the organiser's data in the same order. Leave out any shuffle, as the swarm shuffles"
             )
 
 

@@ -109,6 +109,18 @@ class AveragedBuffers:
             buffer.pending = None
         return [it.place.name for it in lost]
 
+    def refuse_unlisted(self) -> None:
+        """Whether a buffer's mean is of use cannot be told from its values, so the organiser must say."""
+        changed = [it for it in self._unlisted() if it.place.offset in self._changed or it.pending is not None]
+        for it in changed:
+            it.pending = None
+        if changed:
+            raise ModelMismatchError(
+                f"the buffer {changed[0].place.name} has changed here, and the run does not say what to make of that: "
+                "have the organiser list it under `averaged` if the mean over an epoch's batches is wanted, as of a "
+                "moving average, or under `unshared_buffers` if each peer keeps its own, as of a queue of samples"
+            )
+
     def refuse_memory_banks(self, rows: int, samples: int) -> None:
         for it in self._unlisted():
             # A count of each row's visits is a counter like any other.

@@ -45,9 +45,7 @@ class Inventory:
         self._wrappers = [_prefix(path) for path, module in modules.items() if isinstance(module, wrappers)][::-1]
         self.modules = {self.unwrapped(_prefix(path)): module for path, module in modules.items()}
         """Each under the prefix of its tensors' names."""
-        real = {
-            self.unwrapped(_prefix(path) + slot.key): slot for path, it in modules.items() for slot in _slots_of(it)
-        }
+        real = {self.unwrapped(_prefix(path) + slot.key): slot for path, it in modules.items() for slot in slots_of(it)}
         for name, slot in real.items():
             _check_has_values(name, slot.tensor)
         state = {self.unwrapped(name): value for name, value in model.state_dict(keep_vars=True).items()}
@@ -87,7 +85,7 @@ def _prefix(path: str) -> str:
     return f"{path}." if path else ""
 
 
-def _slots_of(module: nn.Module) -> list[Slot]:
+def slots_of(module: nn.Module) -> list[Slot]:
     slots = [Slot(module._parameters, key, "parameter", module) for key, _ in module._parameters.items()]
     for key, _ in module._buffers.items():
         is_saved = key not in module._non_persistent_buffers_set

@@ -15,7 +15,7 @@ from ..peer.records import Run, Tensor
 from ..unshared import UnsharedBuffers, extra_places, saved_places, unsaved_places
 from . import base, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
-from .inventory import Inventory, Slot, real_view
+from .inventory import Inventory, Slot, real_view, slots_of
 
 
 class LocalModel:
@@ -143,6 +143,25 @@ class LocalModel:
                 "a cache, peers compute with different models: the organiser must make it persistent, to average it",
                 stacklevel=5,
             )
+
+    def moving(self) -> list[Slot]:
+        """The tensors that a batch may change, and that are known to be state."""
+        averaged = {(id(module), key) for module, key in self._averaged_places}
+        every = (it for module in self._modules for it in slots_of(module))
+        return [it for it in every if it.kind == "buffer" or (id(it.owner), it.key) in averaged]
+
+    def tell_of_unshared(self, changed: list[Slot]) -> None:
+        """Takes the tensors that a batch has changed."""
+
+    def refuse_unlisted_buffers(self) -> None:
+        if self._run.first_version >= 3003:
+            self._averaged.refuse_unlisted()
+
+    def count_hooks(self) -> int:
+        """Those that could edit a gradient."""
+        hooks = [it._backward_hooks for _, it in self._trained if it._backward_hooks]
+        hooks += [it._post_accumulate_grad_hooks for _, it in self._trained if it._post_accumulate_grad_hooks]
+        return sum(map(len, hooks)) + sum(len(it._backward_hooks) + len(it._backward_pre_hooks) for it in self._modules)
 
     def gradient(self) -> list[devices.Part]:
         """The batch's gradient where it was computed. Empty if no parameter has a gradient.

@@ -46,6 +46,8 @@ class _Turn(NamedTuple):
     state: str
     rate: float
     clip_norm: float | None
+    batch_size: int | None
+    loss_tolerance: float | None
 
 
 class _Offer(NamedTuple):
@@ -157,6 +159,26 @@ class DistributedOptimizer(Optimizer):
             answers.extend(self._meetings.gather(lambda: answer(everyones) if self._is_peer else None))
 
         return answers[0] if self._meetings.meet(purpose, own, work) else None
+
+    def _on_every_rank(self, work: Callable[[], None]) -> None:
+        """Every rank finishes it before any raises, so that all can go on alike."""
+        failure: SwarmstepError | None = None
+        try:
+            work()
+        except SwarmstepError as error:
+            failure = error
+
+        def tell() -> None:
+            if failure is not None:
+                raise failure
+
+        self._meetings.meet(Purpose.CHECKED, None, lambda _: self._meetings.gather(tell))
+        tell()
+
+    def _all_ranks(self, is_so: bool) -> bool:
+        everyones: list[bool] = []
+        self._meetings.meet(Purpose.STREAM, is_so, everyones.extend)
+        return is_so and all(everyones)
 
     def _meet_with_tensors(self, purpose: Purpose, own: _Result, work: Callable[[list[_Result]], None]) -> bool:
         """`work` runs on another thread, and must take its turn with the loop's work on a card."""

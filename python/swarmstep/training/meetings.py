@@ -44,6 +44,8 @@ class Purpose(IntEnum):
     STAY = auto()
     TURN = auto()
     STEP = auto()
+    STREAM = auto()
+    CHECKED = auto()
     ROWS = auto()
     DRAW = auto()
 

@@ -7,8 +7,8 @@ import operator
 import sys
 import warnings
 import weakref
-from collections.abc import Callable, Sequence, Sized
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Sequence, Sized
+from contextlib import ExitStack, contextmanager
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
 import torch
@@ -26,6 +26,11 @@ from ..ranks import Ranks
 from ..sampler import Sampler
 from ..tokens import Tokens, Weighing
 from ..weighing import Step
+from .experiments import Terms
+from .feeds import Loading
+from .learner import Learner
+from .objective import Loss, Mean
+from .probe import Collate
 from .sums import Sums
 from .verdict import Number, Verdict, known, number
 
@@ -184,6 +189,98 @@ class Optimizer(Member, torch.optim.Optimizer):
             self._local.restore_buffers()
         self._exemption.follow(self._last_turn.clip_norm)
         self._show_groups()
+
+    def minimize(
+        self,
+        loss: Loss,
+        data: Any,
+        batch_size: int,
+        *,
+        collate: Collate | None = None,
+        rows: Sized | None = None,
+        loss_scale: float = 1.0,
+        **loading: "Unpack[Loading]",
+    ) -> Iterator[torch.Tensor | None]:
+        """Trains until the run ends, and yields after each batch: its mean loss, or `None` if it was left out.
+
+        `loss(model, batch)` returns the batch's **mean** loss and what that is the mean of, such as `len(batch)` or
+        `mask.sum()`. It returns `None` to leave the batch out. If it has a parameter `epoch`, it is given that too.
+        It is also called for checks, here and now and then, which raise `LossError` unless batches' gradients add up to
+        one large batch's. So it must keep no state, and should log nothing. The count and the loss may stay on a card.
+
+        `data` is a data set with a length, the same on every peer, of which the swarm gives this peer rows that no
+        other is using. They are compared with the run's. For a `Dataset` of your own, `rows` is the plain data that it
+        is made from. Any other iterable of rows is a stream of this peer's own: seed it with `seed`. It may end.
+
+        `collate` makes a batch of a list of rows, and may return `None` too. The other keywords are a `DataLoader`'s,
+        such as `num_workers`. With float16, give `loss_scale=65536`, which is then adapted as by a `GradScaler`.
+        """
+        learner = Learner(self, loss, data, batch_size, collate=collate, rows=rows, loss_scale=loss_scale, **loading)
+        return learner.train()
+
+    def restore(self) -> None:
+        """Loads the swarm's newest state, over any changes to the model. Waits while the swarm wants no batch."""
+        with self._guarded():
+            self._local.check()
+            self._hand_in([], 1.0, [])
+            self._take_turn(reload=self._is_edited())
+
+    _is_peer = True
+    _checked: tuple[Any, ...] = (None,)
+    _was_edited = False
+
+    @contextmanager
+    def _guarded(self) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            self._on_failure(error)
+            self._local.restore_buffers()
+            raise
+
+    def _on_every_rank(self, work: Callable[[], None]) -> None:
+        work()
+
+    def _all_ranks(self, is_so: bool) -> bool:
+        return is_so
+
+    @property
+    def _terms(self) -> Terms:
+        return Terms(self._last_turn.batch_size, self._last_turn.loss_tolerance)
+
+    def _is_edited(self) -> bool:
+        return self._sums.finds_edits(insists=True)
+
+    def _begin(self) -> None:
+        _close_all(self._gradients, self._tokens, self._exemption)
+        self.restore()
+
+    def _finish(self, ids: Batch | int, mean: Mean | None, scale: float) -> bool:
+        self._local.check()
+        self._local.refuse_unlisted_buffers()
+        used = ids if isinstance(ids, int) else [ids]
+        card = self._card_to_run_ahead_of(ids if isinstance(ids, int) else None)
+        self._was_edited = self._sums.finds_edits()
+        if self._was_edited:
+            _tell_of_edit("the batch", 4)
+            self._drop("parameters_changed")
+        elif mean is None:
+            self._hand_in([], 1.0, [])
+        else:
+            parts, loss, weight = self._local.gradient(), number(mean.loss, card), number(mean.count, card)
+            if scale > 1 and not all(it.isfinite().all() for _, it in parts):
+                self._drop("scaler")
+                return True
+            if known(weight) != 0 and not math.isfinite(known(loss) or 0.0):
+                self._drop_not_finite()
+                return False
+            buffers = self._local.changed_buffers(1 / scale, count_samples(used), self._last_turn)
+            parts += [(offset, torch.from_numpy(values)) for offset, values in buffers.parts]
+            self._hand_in(parts, 1 / scale, used, loss, weight, buffers.growth, None, card is None)
+        return False
+
+    def _go_on(self) -> None:
+        self._take_turn(reload=self._was_edited)
 
     def sampler(
         self, data: Sized, batch_size: int | Sequence[int], *, batches: int | None = None, ahead: int = 0

@@ -1,0 +1,76 @@
+"""Rows to experiment on, and among them the odd ones: a wrong count may show only on a rare short row."""
+
+import time
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+
+from .probe import Probe, chance
+
+MOST_ODD_ROWS = 6
+
+
+def fetch(data: Any, numbers: Sequence[int]) -> list[Any]:
+    """As a `DataLoader` does."""
+    several: Callable[[list[int]], list[Any]] | None = getattr(data, "__getitems__", None)
+    rows = several(list(numbers)) if several else None
+    # A data set may give a whole batch there, whose rows could not be swapped.
+    return rows if isinstance(rows, list) and len(rows) == len(numbers) else [data[at] for at in numbers]
+
+
+class Examples:
+    """Of a data set, or of a stream's latest rows."""
+
+    def __init__(self, data: Any) -> None:
+        self.data = data
+        self.odd: list[int] = []
+        """The numbers of the rows that are most unlike the others."""
+
+    def pick(self, count: int) -> list[Any]:
+        return fetch(self.data, chance.choices(range(len(self.data)), k=count))
+
+    def pick_odd(self, most: int) -> list[Any]:
+        return fetch(self.data, chance.sample(self.odd, min(most, len(self.odd)))) if self.odd and most else []
+
+    def find_odd(self, probe: Probe, most_rows: int, most_s: float) -> None:
+        """Looks through so many rows, or for so long, for those with the least and the most of each measure."""
+        extremes: dict[tuple[int, int], tuple[int, int]] = {}
+        deadline = time.monotonic() + most_s
+        with probe.seeded(0):
+            for number in chance.sample(range(len(self.data)), min(most_rows, len(self.data))):
+                batch = probe.collate(2 * fetch(self.data, [number]))
+                for place, measure in enumerate([*sizes(batch), *_paddings(batch)]):
+                    for sign in (1, -1):
+                        # Of equals the first stays, so a measure that never varies names only the first row.
+                        if sign * measure < extremes.setdefault((place, sign), (sign * measure, number))[0]:
+                            extremes[place, sign] = sign * measure, number
+                if time.monotonic() > deadline:
+                    break
+        varying = [it for (place, sign), it in extremes.items() if it[0] != -extremes[place, -sign][0]]
+        self.odd = list(dict.fromkeys(number for _, number in varying))[:MOST_ODD_ROWS]
+
+
+def sizes(batch: object) -> list[int]:
+    """The lengths of all its tensors' axes."""
+    return [size for it in _arrays(batch) for size in it.shape]
+
+
+def _paddings(batch: object) -> Iterator[int]:
+    """Padding, masks and ignored labels are zeros, negative integers, or a row's last value over and over."""
+    for it in _arrays(batch):
+        flat = torch.as_tensor(it).to_dense().reshape(-1)
+        yield int((flat == 0).sum())
+        if not flat.is_floating_point() and not flat.is_complex():
+            yield from (int((flat.long() < 0).sum()), int((flat == flat[-1:]).sum()))
+
+
+def _arrays(batch: object) -> Iterator[Any]:
+    if isinstance(batch, Mapping | list | tuple):
+        for it in batch.values() if isinstance(batch, Mapping) else batch:
+            yield from _arrays(it)
+    elif isinstance(batch, torch.Tensor) and not batch.is_nested:
+        yield batch
+    elif isinstance(batch, np.ndarray) and batch.dtype.kind in "biuf":
+        yield batch.copy()

@@ -1,0 +1,236 @@
+"""Experiments that show whether batches' gradients add up to one large batch's. See journal/minimize.md.
+
+They look only at what the loss function returns, and at the gradients.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from itertools import pairwise
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import LossError
+from .examples import Examples, sizes
+from .probe import Gradient, Probe, Void, at_rest, chance, eager, new_seed
+
+TOLERANCE = 0.005
+"""The share by which a gradient may depend on how rows fall into batches, unless the run has a `loss_tolerance`."""
+VALUE_TOLERANCE = 0.02
+MOST_NOISE = 0.1
+"""Rounding alone moves no gradient further."""
+GRADIENT_PER_VALUE = 50
+"""A wrong count moved distilgpt2's gradient about so much further than its loss."""
+SEEDS = 16
+"""Noise that follows a batch's shape is averaged over so many."""
+MOST_VOID = 200
+SMALL_BATCH = 8
+"""One odd row stands out in a batch of this size."""
+LEAST_DRIFT = 1e-5
+CALLS_TO_CONFIRM_DRIFT = 32
+RETRIALS = 3
+
+_ADVICE = (
+    "return the mean loss and what it is the mean of, as in `return loss, mask.sum()`. If rows are meant to affect "
+    "each other, or terms have different counts, the organiser must set `batch_size` or raise `loss_tolerance`"
+)
+_KEEP_NOTHING = (
+    "keep nothing between calls but in persistent buffers, and take a schedule from the function's `epoch` parameter"
+)
+
+Rows = Sequence[Any]
+Experiment = Callable[[Rows, list[Rows]], None]
+
+
+class Terms(NamedTuple):
+    """What the run's organiser has allowed."""
+
+    batch_size: int | None = None
+    """With it, a batch's rows may affect each other."""
+    loss_tolerance: float | None = None
+
+    @property
+    def tolerance(self) -> float:
+        return self.loss_tolerance or TOLERANCE
+
+    @property
+    def allows_anything(self) -> bool:
+        return self.tolerance >= 1
+
+
+class _NothingShownError(LossError):
+    pass
+
+
+@dataclass
+class Experiments:
+    probe: Probe
+    examples: Examples
+    terms: Terms
+    leniency: float = 1.0
+    """Multiplies the tolerances, so that a loss on the edge does not end a volunteer's night."""
+
+    def run(self, size: int, trials: int) -> None:
+        """Raises `LossError` if the loss fails. The first trial has the trainer's own batches, and the others small."""
+        small = size if self.terms.batch_size or size < 2 * SMALL_BATCH else SMALL_BATCH
+        with self._watching_for_drift(small):
+            self._trial(size)
+            with eager():
+                for _ in range(trials - 1):
+                    self._trial(small)
+
+    def run_again(self, size: int) -> None:
+        """A trainer makes thousands of later trials, so a failure must come again in one of a few more."""
+        with suppress(_NothingShownError):
+            try:
+                return self._trial(size)
+            except _NothingShownError:
+                raise
+            except LossError:
+                pass
+            for _ in range(RETRIALS):
+                self._trial(size)
+
+    def _trial(self, size: int) -> None:
+        self._until_shown(size, self._scale_and_swap, self._scale_and_swap)
+        if not self.terms.batch_size:
+            self._until_shown(size, partial(self._split, (1,)), partial(self._split, (1, SEEDS)))
+
+    def _until_shown(self, size: int, experiment: Experiment, again: Experiment) -> None:
+        """Rows must fail twice, the second time with another seed and with some layers at rest."""
+        for _ in range(MOST_VOID):
+            arranged = self._arrange(size)
+            with suppress(Void):
+                try:
+                    return experiment(*arranged)
+                except LossError:
+                    pass
+                with at_rest(self.probe.objective.model):
+                    return again(*arranged)
+        raise _NothingShownError(
+            "the loss cannot be checked, since nearly all batches are left out or have no finite loss and gradient: "
+            "check the data, and whether the run has diverged. Filter unwanted rows out of the data set"
+        )
+
+    def _arrange(self, size: int) -> tuple[Rows, list[Rows]]:
+        """Rows that are in every batch, and four halves. Those are the longest, so that all are padded alike."""
+        odd = self.examples.pick_odd(chance.randint(1, max(size // 2, 1)))
+        rows = odd + self.examples.pick(2 * size + 8)
+        with self.probe.seeded(new_seed()):
+            measures = [sizes(self.probe.collate([it, it])) for it in rows]
+        longest = {int(np.argmax(it)) for it in zip(*measures, strict=False) if len(set(it)) > 1}
+        # A fixed size leaves no more room, and nothing is swapped then.
+        common = sorted(longest)[: size if self.terms.batch_size else 4]
+        rest = [it for at, it in enumerate(rows) if at not in common]
+        free = size - len(common) if self.terms.batch_size else max(size - len(common), 2)
+        cuts = [0, free // 2, free, free + free // 2, 2 * free]
+        return [rows[at] for at in common], [rest[start:stop] for start, stop in pairwise(cuts)]
+
+    def _scale_and_swap(self, common: Rows, halves: list[Rows]) -> None:
+        """Every batch has the same seed and shapes, and each row keeps its place. So dropout and other noise cancel."""
+        (a, b, c, d), seed, tolerance = halves, new_seed(), self.terms.tolerance * self.leniency
+        rows = [*common, *a, *b]
+        # A factor that is no power of two changes every rounding in the backward pass, and none in the forward pass.
+        first, again = self.probe.gradient(rows, seed), self.probe.gradient(rows, seed, 1.01)
+        if not first.gradient:
+            raise LossError("the loss has no gradient for any trained parameter: compute it with the model it is given")
+        if (noise := distance(again.gradient, first.gradient)) > MOST_NOISE and first.mean != again.mean:
+            raise LossError(
+                f"the same batch and seed gave gradients {noise:.0%} apart: draw noise from torch's own generator or "
+                f"in the data set, and {_KEEP_NOTHING}"
+            )
+        self._scale(rows, seed, first.gradient, tolerance + 4 * noise)
+        if self.terms.batch_size:
+            return
+        others = [self.probe.gradient([*common, *one, *other], seed) for one, other in ((c, d), (a, d), (c, b))]
+        totals, gradients = [it.total for it in (first, *others)], [it.gradient for it in (first, *others)]
+        off = distance(_add(gradients[0], gradients[1]), _add(gradients[2], gradients[3]))
+        # In bfloat16 rounding alone moves a gradient by some percent. The losses show whether it was only that.
+        slack = (tolerance / GRADIENT_PER_VALUE + self.probe.rounding) * sum(map(abs, totals)) / 2
+        losses_agree = abs(sum(totals[:2]) - sum(totals[2:])) <= slack + 4 * abs(first.total - again.total)
+        if off > tolerance + (6 * noise if losses_agree else 0):
+            raise LossError(f"two batches' gradient changed by {off:.1%} when they swapped rows: {_ADVICE}")
+
+    def _scale(self, rows: Rows, seed: int, first: Gradient, tolerance: float) -> None:
+        """A much larger loss shows clipping that no batch has reached yet."""
+        for factor in (2.0**16, 4.0, 2.0**-2):
+            # float16 overflows.
+            with suppress(Void):
+                scaled = self.probe.gradient(rows, seed, factor).gradient
+                break
+        else:
+            raise Void
+        least = 1e-4 * norm(first)
+        clipped = [name for name, it in first.items() if it.norm() > max(least, 2 * scaled.get(name, 0 * it).norm())]
+        if clipped or distance(scaled, first) > tolerance:
+            raise LossError(
+                f"the gradient of {(clipped or ['the model'])[0]} does not grow with the loss, so something clips or "
+                "edits it: remove that, and have the organiser set `clip_norm`. With float16, give loss_scale=65536"
+            )
+
+    def _split(self, counts_of_seeds: Sequence[int], common: Rows, halves: list[Rows]) -> None:
+        """A batch's summed loss and count must be its parts'. That finds a sum for a mean, and padding in the mean."""
+        whole = [*common, *halves[0], *halves[1]]
+        cuts = np.array_split(range(len(whole)), min(len(whole) // 2, 4) if len(whole) > 3 else len(whole))
+        parts = [[whole[at] for at in it] for it in cuts]
+        tolerance = max(VALUE_TOLERANCE, self.terms.tolerance) * self.leniency
+        for seeds in counts_of_seeds:
+            one, other = self._sums([whole], seeds), self._sums(parts, seeds)
+            gaps = abs(one.mean(0) - other.mean(0)) - 5 * np.sqrt((one.var(0) + other.var(0)) / seeds)
+            if not (off := [at for at in (0, 1) if gaps[at] > tolerance * other[:, 2 * at].mean()]):
+                return
+        name, ours, theirs = ("count", "summed loss")[off[0]], one[:, off[0]].mean(), other[:, off[0]].mean()
+        raise LossError(f"a batch's {name} is {ours:.4g}, against {theirs:.4g} for its parts: {_ADVICE}")
+
+    def _sums(self, batches: Sequence[Rows], seeds: int) -> NDArray[np.float64]:
+        """For each seed: the batches' count, their summed loss, and the sum of those losses' sizes."""
+        with eager():
+            readings = [[self.probe.value(rows, new_seed()) for rows in batches] for _ in range(seeds)]
+        return np.array([np.sum([(it.count, it.total, abs(it.total)) for it in each], 0) for each in readings])
+
+    @contextmanager
+    def _watching_for_drift(self, size: int) -> Iterator[None]:
+        """State that each call moves only a little shows in one batch's loss before and after many calls.
+
+        It must move twice, since a cache may be filled once. The organiser's `loss_tolerance` allows for it.
+        """
+        size, seed = self.terms.batch_size or min(max(size, 2), 4), new_seed()
+
+        def losses(rows: Rows, calls: int) -> list[float]:
+            with eager(), suppress(Void):
+                return [self.probe.value(rows, seed).mean for _ in range(calls)]
+            return []
+
+        def has_moved(before: list[float], after: list[float]) -> bool:
+            if not before or not after:
+                return False
+            least = max(LEAST_DRIFT, self.probe.rounding, self.terms.loss_tolerance or 0) * abs(before[0])
+            return bool(abs(np.mean(after) - np.mean(before)) > least + 2 * max(np.ptp(before), np.ptp(after)))
+
+        tried = (self.examples.pick(size) for _ in range(SEEDS))
+        rows, first = next(((it, found) for it in tried if (found := losses(it, 3))), ([], []))
+        yield
+        if first and has_moved(first, second := losses(rows, 3)):
+            for _ in range(CALLS_TO_CONFIRM_DRIFT):
+                losses(self.examples.pick(size), 1)
+            if has_moved(second, third := losses(rows, 3)):
+                raise LossError(
+                    f"one batch's loss went from {first[0]:.7g} to {third[0]:.7g} on the same weights and seed, so the "
+                    f"model or the function has state that each peer would have its own of: {_KEEP_NOTHING}"
+                )
+
+
+def _add(one: Gradient, other: Gradient, sign: int = 1) -> Gradient:
+    return {**one, **{name: one[name] + sign * it if name in one else sign * it for name, it in other.items()}}
+
+
+def norm(gradient: Gradient) -> float:
+    return float(sum(float(it.square().sum()) for it in gradient.values()) ** 0.5)
+
+
+def distance(one: Gradient, other: Gradient) -> float:
+    """As a share of the larger."""
+    return norm(_add(one, other, -1)) / (max(norm(one), norm(other)) or 1.0)

@@ -1,0 +1,188 @@
+"""Trains with one loss function: checks it, and turns each batch into a contribution to the run."""
+
+import json
+import operator
+import time
+from collections.abc import Generator, Iterator, Sized
+from contextlib import closing, contextmanager
+from typing import TYPE_CHECKING, Any
+
+from torch import Tensor
+from torch.utils.data import default_collate
+
+from ..errors import LossError, ModelMismatchError
+from ..peer.records import Batch
+from . import reference
+from .experiments import Experiments
+from .feeds import DataSet, Loading, Stream, check_loading, is_data_set
+from .feeds import Drawn as Drawn
+from .objective import Loss, Objective, is_experimenting
+from .probe import Collate, Probe
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+    from .optimizer import Optimizer
+
+FIRST_TRIALS = 3
+SCANNED_ROWS, SCAN_S = 512, 2.0
+LENIENCY = 4.0
+"""For a loss that has passed a stricter check: the organiser's, or the one at the start."""
+TIME_PER_TRIAL = 200
+"""The next trial comes after so many times as long as the last one took."""
+
+
+class Learner:
+    """The two halves of `Optimizer.minimize`, for a framework's own loop: `batches`, and `learn` for each.
+
+    Making it puts the swarm's state in the model, and checks the loss. A `LossError` leaves the peer as it was, and is
+    raised on all ranks alike. Without `experiments` the loss is believed, which is for the package's own.
+    """
+
+    def __init__(
+        self,
+        optimizer: "Optimizer",
+        loss: Loss,
+        data: Any,
+        batch_size: int,
+        *,
+        collate: Collate | None = None,
+        rows: Sized | None = None,
+        loss_scale: float = 1.0,
+        experiments: bool = True,
+        **loading: "Unpack[Loading]",
+    ) -> None:
+        self._optimizer, self._collate, self._loading = optimizer, collate or default_collate, loading
+        self.batch_size = operator.index(batch_size)
+        if self.batch_size < 1:
+            raise ValueError("a batch has at least one row")
+        check_loading(loading)
+        self._objective, self._experiments = Objective(optimizer._model, loss, loss_scale), experiments
+        self._next_trial_at = time.monotonic()
+        with optimizer._guarded():
+            optimizer._check_count(self.batch_size)
+            self._feed: DataSet | Stream = (
+                DataSet(optimizer, data, rows, self._collate)
+                if is_data_set(data)
+                else Stream(data, self.batch_size, self._collate, loading)
+            )
+            optimizer._begin()
+            self._hooks, self._terms = optimizer._local.count_hooks(), optimizer._terms
+            # A loop may call `minimize` anew for each pass.
+            checked = (loss, self._collate, self.batch_size, id(data), self._hooks, self._terms)
+            if experiments and checked != optimizer._checked[0] and not optimizer.ended:
+                optimizer._on_every_rank(self._check_first)
+                optimizer._checked = checked, data, self._next_trial_at, self._feed.examples.odd
+                optimizer.restore()
+            elif experiments:
+                _, _, self._next_trial_at, self._feed.examples.odd = optimizer._checked
+
+    @property
+    def is_experimenting(self) -> bool:
+        return is_experimenting()
+
+    def train(self) -> Iterator[Tensor | None]:
+        with closing(self.batches()) as batches:
+            for drawn in batches:
+                yield self.learn(drawn)
+
+    def batches(self, limit: int | None = None, **loading: "Unpack[Loading]") -> Generator[Drawn, None, None]:
+        """Until the run or the stream ends, or `limit` batches. It replaces any earlier one."""
+        check_loading(loading)
+        optimizer, is_stream = self._optimizer, isinstance(self._feed, Stream)
+        with closing(self._feed.batches(self.batch_size, limit, self._loading | loading)) as batches:
+            while not optimizer.ended:
+                with optimizer._guarded():
+                    drawn = next(batches, None)
+                    # Ranks' streams may differ in length.
+                    if (is_stream and not optimizer._all_ranks(drawn is not None)) or drawn is None:
+                        return
+                yield drawn
+
+    def draw(self) -> Batch | None:
+        """Rows for a caller that fetches them itself. `None` once the run has ended."""
+        assert isinstance(self._feed, DataSet), "a stream has no rows to draw"
+        return self._feed.draw(self.batch_size)
+
+    def learn(self, drawn: Drawn) -> Tensor | None:
+        """Hands in the batch's gradient, and waits for the next turn. Gives its mean loss, unless it was left out."""
+        optimizer, objective = self._optimizer, self._objective
+        if optimizer.ended:
+            return None
+        with optimizer._guarded():
+            try:
+                objective.epoch = optimizer.epoch
+                self._refuse_other_size()
+                if self._experiments:
+                    self._check_again()
+                mean = objective.backward(drawn.batch if self._has_the_runs_size(drawn) else None)
+                objective.adapt_scale(optimizer._finish(drawn.ids, mean, objective.scale))
+            finally:
+                objective.clear()
+            optimizer._go_on()
+        return None if mean is None else mean.loss
+
+    def skip(self) -> None:
+        """Takes a turn with no batch, and so loads the newest state."""
+        self._optimizer.restore()
+
+    def _has_the_runs_size(self, drawn: Drawn) -> bool:
+        """A stream's last batch may be short."""
+        return self._optimizer._terms.batch_size in (None, drawn.ids if isinstance(drawn.ids, int) else len(drawn.ids))
+
+    def _refuse_other_size(self) -> None:
+        if (size := self._optimizer._terms.batch_size) not in (None, self.batch_size):
+            raise LossError(f"this run's loss relates a batch's rows to each other, so batch_size must be {size}")
+
+    def _check_first(self) -> None:
+        optimizer, examples, terms = self._optimizer, self._feed.examples, self._terms
+        self._refuse_other_size()
+        if terms.allows_anything or not len(examples.data):
+            return
+        self._objective.epoch, fingerprint = optimizer.epoch, optimizer.run.fingerprint
+        theirs = json.loads(fingerprint).get("loss") if fingerprint and isinstance(self._feed, DataSet) else None
+        with self._probe() as probe:
+            optimizer._local.tell_of_unshared(probe.find_moved(examples.pick(self.batch_size)))
+            if theirs is None:
+                examples.find_odd(probe, SCANNED_ROWS, SCAN_S)
+        is_vouched_for = False
+        if theirs is not None:
+            examples.odd, moving = theirs["odd_rows"], optimizer._local.moving()
+            is_vouched_for = reference.compare(theirs, self._objective, examples.data, self._collate, moving, terms)
+        trials, leniency = (1, LENIENCY) if is_vouched_for else (FIRST_TRIALS, 1.0)
+        with self._timed(trials), self._probe() as probe:
+            Experiments(probe, examples, terms, leniency).run(self.batch_size, trials)
+
+    def _check_again(self) -> None:
+        """Now and then, and as soon as a hook or an amendment may have changed the answer."""
+        optimizer = self._optimizer
+        hooks, terms = optimizer._local.count_hooks(), optimizer._terms
+        is_due = optimizer._is_peer and time.monotonic() > self._next_trial_at
+        if not is_due and (hooks, terms) == (self._hooks, self._terms):
+            return
+        # An edit is found after the batch, and would be blamed on the loss here.
+        if not terms.allows_anything and not optimizer._is_edited():
+            with self._timed(1), self._probe() as probe:
+                Experiments(probe, self._feed.examples, terms, LENIENCY).run_again(self.batch_size)
+            self._hooks, self._terms = hooks, terms
+
+    @contextmanager
+    def _timed(self, trials: int) -> Iterator[None]:
+        began = time.monotonic()
+        yield
+        self._next_trial_at = (now := time.monotonic()) + TIME_PER_TRIAL * (now - began) / trials
+
+    @contextmanager
+    def _probe(self) -> Iterator[Probe]:
+        local = self._optimizer._local
+        local.check()
+        try:
+            with Probe(self._objective, self._collate, local.moving()) as probe:
+                yield probe
+        finally:
+            local.restore_buffers()
+        if self._optimizer._is_edited():
+            raise ModelMismatchError(
+                "the loss function changes the run's parameters, as Embedding(max_norm=...) does, and only the run "
+                "may. If a layer sets itself from its first batch, the organiser must run one before save_weights"
+            )

@@ -1,0 +1,215 @@
+"""Calls the loss function on chosen rows with chosen noise, and leaves no trace in the model or the generators."""
+
+import copy
+import functools
+import math
+import random
+import re
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.utils._pytree import tree_map
+
+from ..errors import LossError
+from ..model.inventory import Slot
+from .objective import Mean, Objective, checked_count, experimenting
+
+Collate = Callable[[list[Any]], Any]
+Gradient = dict[str, Tensor]
+"""By the parameters' names. To save memory, each matrix is folded into one row with fixed signs."""
+
+_RESTING_LAYERS = re.compile("drop|stochasticdepth|attention|attn|batchnorm", re.IGNORECASE)
+
+chance = random.Random()
+
+
+class Void(Exception):
+    """These rows show nothing: they were left out, or gave no finite loss or gradient."""
+
+
+class Reading(NamedTuple):
+    mean: float
+    count: float  # type: ignore[assignment]
+    gradient: Gradient
+    """Of the summed loss."""
+    norm: float = 0.0
+    """Of the mean loss's whole gradient."""
+
+    @property
+    def total(self) -> float:
+        return self.mean * self.count
+
+
+class Probe:
+    """Use it in a `with`. Batches may change the `moving` tensors, which are put back after each."""
+
+    def __init__(self, objective: Objective, collate: Collate, moving: Iterable[Slot]) -> None:
+        self.objective, self._collate = objective, collate
+        self._kept = [(slot, slot.tensor, slot.tensor.detach().clone()) for slot in moving]
+        self._cards = {it.device for it in objective.parameters.values() if not it.is_cpu}
+        self.rounding = 0.0
+        """The relative precision of the type that the loss comes in."""
+
+    def __enter__(self) -> "Probe":
+        self._token = experimenting.set(True)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        experimenting.reset(self._token)
+
+    def collate(self, rows: Sequence[Any]) -> Any:
+        """The function may write to its rows, and the loss to its batch."""
+        return self._collate([tree_map(_copied, it) for it in rows])
+
+    def value(self, rows: Sequence[Any], seed: int) -> Reading:
+        """With no gradient."""
+        with self._batch(seed):
+            return self._read(self.objective.forward(self.collate(rows)))
+
+    def gradient(self, rows: Sequence[Any], seed: int, factor: float = 1.0) -> Reading:
+        """The backward pass runs on `factor` times the loss, and its result is divided by that."""
+        objective = self.objective
+        while True:
+            with self._batch(seed):
+                reading = self._read(objective.backward(self.collate(rows), factor))
+                if not reading.count:
+                    raise Void
+                folded, norm = _folded(objective.parameters, 1 / (factor * objective.scale))
+            if math.isfinite(norm):
+                return reading._replace(gradient={name: it * reading.count for name, it in folded.items()}, norm=norm)
+            if factor != 1 or objective.scale == 1:
+                raise Void
+            objective.adapt_scale(has_overflowed=True)
+
+    def find_moved(self, rows: Sequence[Any]) -> list[Slot]:
+        """The moving tensors that this batch changes."""
+        with self._batch(0):
+            self.objective.backward(self.collate(rows))
+            return [slot for slot, _, before in self._kept if not _are_equal(slot.table[slot.key], before)]
+
+    def _read(self, mean: Mean | None) -> Reading:
+        if mean is None:
+            raise Void
+        self.rounding, count = torch.finfo(mean.loss.dtype).eps, checked_count(mean.count)
+        if not math.isfinite(loss := float(mean.loss.detach()) if count else 0.0):
+            raise Void
+        return Reading(loss, count, {})
+
+    @contextmanager
+    def _batch(self, seed: int) -> Iterator[None]:
+        calls = _collective_calls()
+        try:
+            with self.seeded(seed):
+                yield
+        finally:
+            self.objective.clear()
+            for slot, tensor, before in self._kept:
+                slot.table[slot.key] = tensor
+                if tensor.shape != before.shape:
+                    tensor.data = before.clone()
+                elif not _are_equal(tensor, before):
+                    tensor.data.copy_(before)
+        if _collective_calls() != calls:
+            raise LossError(
+                "the loss function talks to other ranks, as all_reduce, SyncBatchNorm and DistributedDataParallel do: "
+                "call the model that it is given, and return this rank's own mean and count. The swarm adds them up"
+            )
+
+    @contextmanager
+    def seeded(self, seed: int) -> Iterator[None]:
+        """`torch.manual_seed` would also seed the cards that are not in use yet, and that cannot be undone."""
+        with ExitStack() as stack:
+            stack.callback(random.setstate, random.getstate())
+            stack.callback(np.random.set_state, np.random.get_state())
+            stack.callback(torch.set_rng_state, torch.get_rng_state())
+            random.seed(seed)
+            np.random.seed(seed)
+            torch.default_generator.manual_seed(seed)
+            for card in self._cards:
+                runtime = torch.get_device_module(card)
+                stack.callback(runtime.set_rng_state, runtime.get_rng_state(card), card)
+                runtime.set_rng_state(torch.Generator(card).manual_seed(seed).get_state(), card)
+            yield
+
+
+def new_seed() -> int:
+    return chance.getrandbits(30)
+
+
+def eager() -> Any:
+    """A context for batches of unusual shapes, so that nothing is compiled for them."""
+    return torch.compiler.set_stance("force_eager")
+
+
+@contextmanager
+def in_mode(modules: Iterable[nn.Module], is_training: bool) -> Iterator[None]:
+    """Not by `train()`, in which some layers merge their weights."""
+    before = [(it, it.training) for it in modules]
+    try:
+        for module, _ in before:
+            module.training = is_training
+        yield
+    finally:
+        for module, was_training in before:
+            module.training = was_training
+
+
+@contextmanager
+def at_rest(model: nn.Module) -> Iterator[None]:
+    """With no dropout, whose noise may follow the batch's shape, and no BatchNorm, which is by batch as under DDP."""
+    layers = [it for it in model.modules() if any(_RESTING_LAYERS.search(kind.__name__) for kind in type(it).__mro__)]
+    with in_mode((it for it in layers if it is not model), False), eager():
+        yield
+
+
+def signs(length: int) -> Tensor:
+    """The same on every machine."""
+    return _signs(length.bit_length())[:length]
+
+
+@functools.cache
+def _signs(bits: int) -> Tensor:
+    return torch.from_numpy(np.where(np.random.RandomState(0).random_sample(1 << bits) < 0.5, -1, 1).astype(np.int8))
+
+
+def _folded(parameters: dict[str, nn.Parameter], scale: float) -> tuple[Gradient, float]:
+    folded, square = {}, 0.0
+    for name, it in parameters.items():
+        if it.grad is not None and it.requires_grad and it.numel():
+            whole = it.grad.detach().to_dense().float()
+            with torch.autocast(whole.device.type, enabled=False):
+                row = signs(len(whole)).to(whole) @ whole.flatten(1) if whole.dim() > 1 else whole.reshape(-1)
+                # One long sum in float32 would be off by percents.
+                norms = torch.linalg.vector_norm(whole.flatten(1), dim=1) if whole.dim() > 1 else row
+            folded[name] = row.cpu().double() * scale
+            square += float(norms.cpu().double().square().sum())
+    return folded, square**0.5 * scale
+
+
+def _copied(leaf: object) -> object:
+    # A deep copy of a tensor's row would have all the tensor's memory.
+    if isinstance(leaf, Tensor):
+        return leaf.clone()
+    with suppress(TypeError):
+        return copy.deepcopy(leaf)
+    return leaf
+
+
+def _are_equal(one: Tensor | None, other: Tensor) -> bool:
+    return one is not None and one.dtype == other.dtype and torch.equal(one.detach().to_dense(), other.to_dense())
+
+
+def _collective_calls() -> int:
+    calls = 0
+    if dist.is_available() and dist.is_initialized():
+        group: Any
+        for group in list(dist.distributed_c10d._world.pg_names):
+            # Some backends do not count them.
+            with suppress(RuntimeError):
+                calls += group._get_sequence_number_for_group() if group.size() > 1 else 0
+    return calls
