@@ -17,6 +17,7 @@ from swarmstep.jobs import machine, models, pauses, service, shard, train
 from swarmstep.jobs.description import LanguageModel
 from swarmstep.jobs.held_out import HeldOut
 from swarmstep.jobs.prepare import read_index
+from swarmstep.training.learner import Learner
 from test_train import CONFIG, MODEL_JOB, ON_LOOPBACK, RUN, attempt, materials  # noqa: F401
 
 pytestmark = pytest.mark.usefixtures("materials")
@@ -138,7 +139,7 @@ def test_a_paused_trainer_is_shown_truly_leaves_a_closed_run_and_does_not_wait_f
 def test_in_an_outage_a_trainer_waits_and_leaves_no_rows_out(office, tmp_path, monkeypatch, capsys):
     init(office, tmp_path)
     away = (tmp_path / "shards").rename(tmp_path / "away")
-    monkeypatch.setattr(swarmstep.Optimizer, "skip", mock.Mock(side_effect=AssertionError("rows were left out")))
+    monkeypatch.setattr(Learner, "skip", mock.Mock(side_effect=AssertionError("rows were left out")))
     waits = iter(range(3))
     clock = mock.Mock(sleep=lambda _: next(waits, None) == 2 and away.rename(tmp_path / "shards"))
     monkeypatch.setattr("swarmstep.jobs.loop.time", clock)

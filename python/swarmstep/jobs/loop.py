@@ -8,7 +8,9 @@ from typing import TYPE_CHECKING
 
 import torch
 
+from ..errors import JobError
 from ..peer.member import Invitation, Settings
+from ..training.learner import Drawn, Learner
 from ..training.optimizer import Optimizer
 from . import machine, models, proof
 from .cache import Shards
@@ -52,8 +54,8 @@ class Trainer:
 
     def train(self, pauses: Pauses, last_epoch: float, invitation: Invitation, **settings: "Unpack[Settings]") -> None:
         with Optimizer(self._model, invitation, **settings) as optimizer:
-            # The shards' hashes prove the rows, so the sampler needs only their number.
-            batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
+            # The shards' hashes prove the rows, and `proof` the loss. Experiments would fetch shards at random.
+            learner = Learner(optimizer, self._loss, range(self._rows), self._batch_size, experiments=False)
             rest = functools.partial(_rest, optimizer, last_epoch)
 
             def may_evaluate() -> bool:
@@ -67,22 +69,20 @@ class Trainer:
                     optimizer.stay()
                 if optimizer.ended:
                     break
-                was_paused, numbers = pauses.wait(rest), next(batches)
+                learner.batch_size = optimizer._terms.batch_size or learner.batch_size
                 # After a pause the model is of an old epoch. Skipping loads the newest.
-                if was_paused or (rows := self._fetch(numbers, pauses, rest)) is None:
+                drawn = None if pauses.wait(rest) else learner.draw()
+                if drawn is None or (rows := self._fetch(drawn.rows, pauses, rest)) is None:
                     time.sleep(_SKIP_S)
-                    optimizer.skip()
+                    learner.skip()
                     continue
                 optimizer._node.set_resting(False)
-                if (loss := self._compute(rows)) is not None:
-                    optimizer.step(loss=loss)
-                    if self._held_out is not None:
-                        with suppress(torch.cuda.OutOfMemoryError):
-                            self._held_out.report_if_due(self._model, optimizer, self._batch_size, may_evaluate)
-                else:
-                    self._halve_batches()
-                    optimizer.skip()
-                    batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
+                if not _fits(learner, Drawn(drawn, rows)):
+                    _halve_batches(learner, optimizer._terms.batch_size)
+                    learner.skip()
+                elif self._held_out is not None:
+                    with suppress(torch.cuda.OutOfMemoryError):
+                        self._held_out.report_if_due(self._model, optimizer, learner.batch_size, may_evaluate)
             counted = optimizer.status()["samples_counted"]
         say(f"Left the swarm at epoch {optimizer.epoch}. {counted:,} of your samples have counted.")
 
@@ -95,19 +95,26 @@ class Trainer:
             time.sleep(_OUTAGE_POLL_S)
         return None if has_waited and pauses.reason() else torch.from_numpy(rows)
 
-    def _compute(self, rows: torch.Tensor) -> torch.Tensor | None:
-        """The batch's loss, with its gradients in the model. `None` if another program has taken the card's memory."""
-        try:
-            torch.autograd.backward(loss := machine.loss_of(self._model, rows.to(self._device, non_blocking=True)))
-        except torch.cuda.OutOfMemoryError:
-            return None
-        return loss
+    def _loss(self, model: torch.nn.Module, rows: torch.Tensor) -> tuple[torch.Tensor, int]:
+        return machine.loss_of(model, rows.to(self._device, non_blocking=True)), rows[:, 1:].numel()
 
-    def _halve_batches(self) -> None:
-        if self._batch_size == 1:
-            raise machine.no_room_for_a_row()
-        self._batch_size //= 2
-        say(f"The device ran out of memory. Going on with a batch size of {self._batch_size}.")
+
+def _fits(learner: Learner, drawn: Drawn) -> bool:
+    """Hands in the batch, unless another program has taken the card's memory."""
+    try:
+        learner.learn(drawn)
+    except torch.cuda.OutOfMemoryError:
+        return False
+    return True
+
+
+def _halve_batches(learner: Learner, runs_size: int | None) -> None:
+    if runs_size is not None:
+        raise JobError(f"too little memory is free for this run's batches of {runs_size} rows: close other programs")
+    if learner.batch_size == 1:
+        raise machine.no_room_for_a_row()
+    learner.batch_size //= 2
+    say(f"The device ran out of memory. Going on with a batch size of {learner.batch_size}.")
 
 
 def _is_on(optimizer: Optimizer) -> bool:
