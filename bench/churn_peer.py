@@ -11,14 +11,14 @@ from pathlib import Path
 import swarmstep
 import torch
 from torch.nn.utils import parameters_to_vector
-from torch.utils.data import DataLoader
 
 from examples.gpt import text
+from examples.gpt.loss import loss
 from examples.gpt.model import GPT, PRESETS
 
 BATCH_ROWS = 16
 PAUSE_S = (0.1, 0.3)
-"""Each peer draws a pause to follow its every batch. Without one, a single peer would fill an epoch in a second."""
+"""Each peer draws a pause to make before each batch. Without one, a single peer would fill an epoch in a second."""
 KEEP_EVERY_EPOCHS = 10
 
 
@@ -72,8 +72,8 @@ def main() -> None:
     invitation, folder = (args.out / "invitation").read_text(), args.out / "peers" / args.name
     optimizer = swarmstep.Optimizer(model, invitation, folder=folder, listen=args.listen, peers=args.peers)
     note(epoch=optimizer.epoch, key=optimizer.key)
-    noted = None
-    for rows in DataLoader(data, batch_sampler=optimizer.sampler(data, BATCH_ROWS)):
+    noted, batches = None, optimizer.minimize(loss, data, BATCH_ROWS, rows=data.rows)
+    while not optimizer.ended:
         if noted != optimizer.state_hash:
             noted = optimizer.state_hash
             values = parameters_to_vector(model.parameters()).detach().numpy().tobytes()
@@ -81,10 +81,8 @@ def main() -> None:
             kept = args.out / "states" / noted
             if optimizer.epoch % KEEP_EVERY_EPOCHS == 0 and not kept.exists():
                 keep(values, kept, folder)
-        loss = model.loss(rows)
-        loss.backward()
         time.sleep(pause_s)
-        optimizer.step(loss=loss)
+        next(batches)
         for seal in optimizer.seals():
             if not (kept := args.out / "seals" / seal.hash).exists():
                 keep(json.dumps(for_replay(seal, optimizer)).encode(), kept, folder)

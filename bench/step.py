@@ -1,9 +1,10 @@
-"""What `Optimizer.step()` costs on a device, beside one in-place add. With `--epoch-s`, how busy it keeps the device.
+"""What a batch of `minimize` costs on a device, beside a bare one. With `--epoch-s`, how busy it keeps the device.
 
 One peer trains the example's GPT by itself, and the result is one line of JSON.
 """
 
 import argparse
+import itertools
 import json
 import resource
 import statistics
@@ -46,6 +47,19 @@ class Adapted(nn.Module):
         return self.base(x) + self.up(self.down(x))
 
 
+class Rows:
+    """Random bytes on the device, which repeat."""
+
+    def __init__(self, row_bytes: int, device: str) -> None:
+        self.table = torch.randint(BYTE_VALUES, (4099, row_bytes), device=device)
+
+    def __len__(self) -> int:
+        return ROWS
+
+    def __getitem__(self, at: int) -> torch.Tensor:
+        return self.table[at % len(self.table)]
+
+
 class Bench:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args, shape = args, PRESETS[args.preset]
@@ -56,13 +70,15 @@ class Bench:
                 self.model.requires_grad_(False)
                 for block in self.model.blocks:
                     block.attention_in = Adapted(block.attention_in)
-        self.shape = args.batch, (args.row_bytes or shape.context_bytes) + 1
+        self.rows = Rows((args.row_bytes or shape.context_bytes) + 1, args.device)
 
-    def backward(self) -> torch.Tensor:
+    def loss(self, model: GPT, rows: torch.Tensor) -> tuple[torch.Tensor, int]:
         with torch.autocast(self.args.device, torch.bfloat16, enabled=self.args.device != "cpu" and not self.args.f32):
-            loss = self.model.loss(torch.randint(BYTE_VALUES, self.shape, device=self.args.device))
-        loss.backward()
-        return loss
+            return model.loss(rows), rows[:, 1:].numel()
+
+    def bare_batch(self) -> None:
+        self.loss(self.model, self.rows.table[: self.args.batch])[0].backward()
+        self.model.zero_grad()
 
     def seconds(self, work: Callable[[], object]) -> tuple[float, float]:
         """Until `work` returns, and until the device has done it."""
@@ -88,32 +104,26 @@ class Bench:
         subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
         local = {"listen": "127.0.0.1:0", "public_address": "127.0.0.1:0", "upnp": False, "show_progress": False}
         self.optimizer = swarmstep.Optimizer(self.model, folder=folder / "run" / "first-peer", **local)
-        self.batches = iter(range(ROWS) if self.args.stream else self.optimizer.sampler(range(ROWS), self.args.batch))
-
-    def step(self, loss: torch.Tensor) -> None:
-        next(self.batches)
-        self.optimizer.step(loss=loss, samples=self.args.batch if self.args.stream else None)
+        data, rows = (itertools.cycle(self.rows.table), None) if self.args.stream else (self.rows, range(ROWS))
+        self.batches = self.optimizer.minimize(self.loss, data, self.args.batch, rows=rows)
 
     def one_step(self, folder: Path) -> dict[str, object]:
-        self.backward()
-        gradients = [it.grad for it in self.model.parameters() if it.requires_grad]
-        sums = [torch.zeros_like(it) for it in gradients]
         self.join(folder, ROWS // 1024)
-        times = []
-        for _ in range(WARM_UP + self.args.steps):
-            loss = self.backward()
-            _, add_s = self.device_seconds(lambda: torch._foreach_add_(sums, gradients))
-            times.append((add_s, *self.device_seconds(lambda loss=loss: self.step(loss))))
+        _, checks_s = self.seconds(lambda: next(self.batches))
+        times = [
+            (*self.device_seconds(self.bare_batch), *self.device_seconds(lambda: next(self.batches)))
+            for _ in range(WARM_UP + self.args.steps)
+        ]
         medians = (round(1e3 * statistics.median(it), 3) for it in zip(*times[WARM_UP:], strict=True))
-        return dict(zip(["add_ms", "step_returns_ms", "step_ms"], medians, strict=True))
+        names = ["bare_returns_ms", "bare_ms", "batch_returns_ms", "batch_ms"]
+        return dict(zip(names, medians, strict=True)) | {"first_checks_s": round(checks_s, 1)}
 
     def epochs(self, folder: Path) -> dict[str, object]:
         """The device is as busy as the loop is fast, beside one that only computes gradients."""
 
         def bare() -> None:
             for _ in range(self.args.steps):
-                self.backward()
-                self.model.zero_grad()
+                self.bare_batch()
 
         bare()
         batch_s = self.seconds(bare)[1] / self.args.steps
@@ -122,8 +132,7 @@ class Bench:
         for _ in range(1 + self.args.epochs):
             epoch, began, batches = self.optimizer.epoch, time.perf_counter(), 0
             while self.optimizer.epoch == epoch:
-                self.step(self.backward())
-                self.optimizer.zero_grad()
+                next(self.batches)
                 batches += 1
             lengths.append(round(time.perf_counter() - began, 2))
             shares.append(round(batches * batch_s / lengths[-1], 3))
@@ -138,7 +147,7 @@ def main() -> None:
     parser.add_argument("--preset", choices=PRESETS, default="400M")
     parser.add_argument("--layers", type=int)
     parser.add_argument("--lora", action="store_true", help="freeze the model, and train adapters")
-    parser.add_argument("--stream", action="store_true", help="use step(samples=N), and no sampler")
+    parser.add_argument("--stream", action="store_true", help="give minimize a stream of rows")
     parser.add_argument("--f32", action="store_true", help="no autocast, so that a fast card is as slow as a home one")
     parser.add_argument("--batch", type=int, default=1)
     parser.add_argument("--row-bytes", type=int)

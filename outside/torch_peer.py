@@ -1,9 +1,14 @@
-"""A PyTorch loop around `swarmstep.Optimizer`, which the client can use as it does a `swarmstep.Peer`."""
+"""A PyTorch model under `swarmstep.Optimizer`, which the client can use as it does a `swarmstep.Peer`.
+
+It uses the two halves of `minimize`, since the record needs each batch's ids. The client makes up the gradients, so
+there is no loss to experiment on.
+"""
 
 from typing import Any
 
 import swarmstep
 import torch
+from swarmstep.training.learner import Drawn, Learner
 
 from . import ledger
 
@@ -11,21 +16,18 @@ HEIGHT = 16
 ROWS = 1_000_000
 
 
-class _Watched(swarmstep.Optimizer):
-    """A sampler gives only rows, and the record needs their ids."""
-
-    drawn: swarmstep.Batch
-
-    def _draw(self, count: int) -> swarmstep.Batch:
-        self.drawn = super()._draw(count)
-        return self.drawn
+def _loss(model: Any, batch: tuple[ledger.Values, float, float]) -> tuple[torch.Tensor, float]:
+    """It has the given gradient, value and count."""
+    gradient, value, count = batch
+    product = model["ledger"].flatten().dot(torch.from_numpy(gradient))
+    return product - product.detach() + value, count
 
 
 class TorchPeer:
     def __init__(self, invitation: str, keep_parameters: bool, **settings: Any) -> None:
         self._model = torch.nn.ParameterDict({"ledger": torch.zeros(HEIGHT, ledger.COLUMNS)})
-        self._optimizer = _Watched(self._model, invitation, **settings)
-        self._batches: Any = None
+        self._optimizer = swarmstep.Optimizer(self._model, invitation, **settings)
+        self._learner = Learner(self._optimizer, _loss, range(ROWS), 1, experiments=False)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._optimizer, name)
@@ -35,11 +37,10 @@ class TorchPeer:
         return self._model["ledger"].detach().numpy().flatten()
 
     def draw(self, count: int) -> swarmstep.Batch:
-        self._batches = self._batches or iter(self._optimizer.sampler(range(ROWS), count))
-        next(self._batches)
-        return self._optimizer.drawn
+        self._learner.batch_size = count
+        if (batch := self._learner.draw()) is None:
+            raise swarmstep.RunEndedError
+        return batch
 
-    def step(self, gradient: ledger.Values, _: swarmstep.Batch, loss: float, weight: float | None) -> None:
-        self._model["ledger"].flatten().dot(torch.from_numpy(gradient)).backward()
-        self._optimizer.step(loss=loss, weight=weight)
-        self._optimizer.zero_grad()
+    def step(self, gradient: ledger.Values, batch: swarmstep.Batch, loss: float, weight: float | None) -> None:
+        self._learner.learn(Drawn(batch, (gradient, loss, len(batch) if weight is None else weight)))

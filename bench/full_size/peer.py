@@ -11,9 +11,9 @@ from pathlib import Path
 
 import swarmstep
 import torch
-from torch.utils.data import DataLoader
 
 from examples.gpt import text
+from examples.gpt.loss import loss
 from examples.gpt.model import GPT, PRESETS
 
 BATCH_ROWS = 2
@@ -56,16 +56,15 @@ def main() -> None:
     addresses = {"listen": args.listen or UNREACHABLE, "public_address": args.listen}
     optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder, **addresses)
     noted = None
-    for rows in DataLoader(data, batch_sampler=optimizer.sampler(data, BATCH_ROWS)):
+    batches = optimizer.minimize(lambda _, rows: loss(model, rows[:, :ROW_BYTES]), data, BATCH_ROWS, rows=data.rows)
+    while not optimizer.ended:
         for seal in optimizer.seals():
             counted = any(contribution.peer == optimizer.key for contribution in seal.contributions)
             note(sealed=seal.epoch, counted=counted, saved=seal.saved, loss=seal.loss)
         if noted != optimizer.state_hash:
             noted, status = optimizer.state_hash, optimizer.status()
             note(epoch=optimizer.epoch, bits=bits(model.parameters()), cpu=status["cpu"])
-        loss = model.loss(rows[:, :ROW_BYTES])
-        loss.backward()
-        optimizer.step(loss=loss)
+        next(batches)
 
 
 if __name__ == "__main__":

@@ -26,12 +26,12 @@ class Model(nn.Module):
         self.padding = nn.Parameter(torch.rand(int(padding_mb * 1e6 / 4)))
         self.network = nn.Sequential(nn.Linear(FEATURES, FEATURES), nn.Tanh(), nn.Linear(FEATURES, 1))
 
-    def backward(self, peer: int, batch_number: int, samples: int) -> None:
-        """Adds one batch's gradients: every batch pushes `steps` up by one, and marks a place of its own in `tally`."""
-        inputs = torch.randn(samples, FEATURES)
+    def loss(self, peer: int, batch_number: int, inputs: torch.Tensor) -> torch.Tensor:
+        """Every batch pushes `steps` up by one, marks a place of its own in `tally`, and gives the padding noise."""
         loss = nn.functional.mse_loss(self.network(inputs), inputs[:, :1].sin())
-        (loss + self.tally[peer, batch_number % TALLY_BATCHES] - self.steps.sum() / LEARNING_RATE).backward()
-        self.padding.backward(torch.empty_like(self.padding).uniform_(-1, 1))
+        noise = self.padding.dot(torch.empty_like(self.padding).uniform_(-1, 1))
+        gauges = self.tally[peer, batch_number % TALLY_BATCHES] - self.steps.sum() / LEARNING_RATE + noise
+        return loss + (gauges - gauges.detach())
 
     def epoch(self) -> int:
         return round(self.steps.item())

@@ -7,7 +7,7 @@ import time
 
 import torch
 
-from .model import Model
+from .model import FEATURES, Model
 from .work import Place
 
 
@@ -15,25 +15,40 @@ def note(**facts: object) -> None:
     print(json.dumps({"at_s": time.monotonic()} | facts), flush=True)
 
 
+def batch_seconds(model: Model, samples: int) -> float:
+    """What a batch really takes here, at best."""
+    times = []
+    for _ in range(3):
+        began = time.monotonic()
+        model.loss(0, 0, torch.randn(samples, FEATURES)).backward()
+        times.append(time.monotonic() - began)
+    model.zero_grad()
+    return min(times)
+
+
 def main() -> None:
     place = Place(**json.loads(sys.argv[1]))
     torch.set_num_threads(1)
     model = Model(place.peers, place.padding_mb)
     torch.manual_seed(1 + place.index)
-    step, address = importlib.import_module(f"{__package__}.with_{place.system}").join(model, place)
+    batch_number, spare_s = 0, place.batch / place.samples_per_s - batch_seconds(model, place.batch)
+
+    def loss(inputs: torch.Tensor) -> torch.Tensor:
+        """It is as slow as the scenario's machine, also when swarmstep calls it to check it."""
+        time.sleep(max(0.0, spare_s) * len(inputs) / place.batch)
+        return model.loss(place.index, batch_number, inputs)
+
+    batches, address = importlib.import_module(f"{__package__}.with_{place.system}").join(model, place, loss)
     note(ready=address)
     sys.stdin.readline()
 
     epoch, tally = model.epoch(), model.tally.detach().clone()
-    for batch_number in range(sys.maxsize):
-        due_s = time.monotonic() + place.batch / place.samples_per_s
+    for _ in batches:
+        batch_number += 1
         if not torch.equal(tally, model.tally):
             seen_s, batches = time.monotonic(), model.batches_since(tally)
             note(at_s=seen_s, epoch=model.epoch(), after=epoch, batches=batches, digest=model.digest())
             epoch, tally = model.epoch(), model.tally.detach().clone()
-        model.backward(place.index, batch_number, place.batch)
-        time.sleep(max(0.0, due_s - time.monotonic()))
-        step()
 
 
 if __name__ == "__main__":

@@ -1,13 +1,13 @@
 """Joins a hivemind run, with the best settings that we found. docs/hivemind.md has the others that were tried."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
 
 import torch
 
 from .mended_hivemind import GradientAverager, PatientAverager, hivemind
-from .model import LEARNING_RATE, Model
+from .model import FEATURES, LEARNING_RATE, Model
 from .work import PORT, Place
 
 
@@ -35,8 +35,8 @@ class Tuning:
     """Whether a reducer waits for a round that a sender has begun before it."""
 
 
-def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
-    """Gives what the loop calls after each batch, and this peer's address."""
+def join(model: Model, place: Place, loss: Callable[[torch.Tensor], torch.Tensor]) -> tuple[Iterator[object], str]:
+    """Gives an iterator that trains on one batch at a time, and this peer's address."""
     tuning, address = Tuning(**place.tuning), f"/ip4/{place.public_ip}/tcp/{PORT}"
     serves = place.reachable and place.up_mbit >= tuning.server_up_mbit
     dht = hivemind.DHT(
@@ -86,4 +86,10 @@ def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
         tracker_opts={"max_refresh_period": tuning.refresh_s},
         verbose=True,
     )
-    return optimizer.step, f"{address}/p2p/{dht.peer_id}"
+
+    def batches() -> Iterator[object]:
+        while True:
+            loss(torch.randn(place.batch, FEATURES)).backward()
+            yield optimizer.step()
+
+    return batches(), f"{address}/p2p/{dht.peer_id}"

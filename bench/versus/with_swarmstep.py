@@ -2,18 +2,19 @@
 
 import subprocess
 import sys
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Callable, Iterator
+from itertools import count
 from pathlib import Path
 
 import swarmstep
+import torch
 
-from .model import LEARNING_RATE, Model
+from .model import FEATURES, LEARNING_RATE, Model
 from .work import PORT, Place
 
 
-def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
-    """Gives what the loop calls after each batch, and this peer's address."""
+def join(model: Model, place: Place, loss: Callable[[torch.Tensor], torch.Tensor]) -> tuple[Iterator[object], str]:
+    """Gives an iterator that trains on one batch at a time, and this peer's address."""
     out, address = Path(place.folder), f"{place.public_ip}:{PORT}"
     if place.founder is None:
         found(model, place, address)
@@ -21,7 +22,8 @@ def join(model: Model, place: Place) -> tuple[Callable[[], object], str]:
     else:
         invitation, settings = out / "peers/invitation", {"folder": out / "peers" / place.name}
     optimizer = swarmstep.Optimizer(model, invitation, listen=f"0.0.0.0:{PORT}", upnp=False, **settings)
-    return partial(optimizer.step, samples=place.batch), address
+    rows = (torch.randn(FEATURES) for _ in count())
+    return optimizer.minimize(lambda _, inputs: (loss(inputs), len(inputs)), rows, place.batch), address
 
 
 def found(model: Model, place: Place, address: str) -> None:

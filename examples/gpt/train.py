@@ -1,14 +1,14 @@
-"""A volunteer's loop: trains the GPT with the swarm. Only the three marked lines differ from training alone."""
+"""A volunteer's loop: trains the GPT with the swarm. The two marked lines are all that it takes."""
 
 import argparse
 from pathlib import Path
 
 import swarmstep
 import torch
-from torch.utils.data import DataLoader
 from torch.utils.tensorboard import SummaryWriter
 
 from . import text
+from .loss import loss
 from .model import GPT, PRESETS
 
 parser = argparse.ArgumentParser(description=__doc__)
@@ -24,16 +24,10 @@ args = parser.parse_args()
 shape = PRESETS[args.preset]
 data, held_out = text.load(args.text, shape.context_bytes)
 model = GPT(shape).to(args.device)
-optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1: not torch.optim.AdamW
-loader = DataLoader(data, batch_sampler=optimizer.sampler(data.rows, args.batch_size))  # 2: not shuffle=True
+optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1
 
 with SummaryWriter(args.folder / "tensorboard") as board:
-    for rows in loader:
-        loss = model.loss(rows.to(args.device))
-        loss.backward()
-        optimizer.step(loss=loss)  # 3: the loss is for the swarm's curve
-        optimizer.zero_grad()
-
+    for _ in optimizer.minimize(loss, data, args.batch_size, rows=data.rows):  # 2
         if seals := [seal for seal in optimizer.seals() if seal.loss is not None]:
             for seal in seals:
                 board.add_scalar("loss/swarm", seal.loss, seal.epoch)

@@ -7,6 +7,7 @@ import swarmstep
 from transformers import AutoConfig, AutoModelForCausalLM
 
 from ..gpt import text
+from .loss import loss
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("--text", type=Path, default=text.GCIDE)
@@ -17,6 +18,6 @@ config = AutoConfig.from_pretrained(Path(__file__).parent)
 data, _ = text.load(args.text, config.max_position_embeddings - 1)
 model = AutoModelForCausalLM.from_config(config)
 swarmstep.save_weights(model, args.out)
-swarmstep.save_fingerprint(data.rows, args.out.with_name("rows.json"))
+swarmstep.save_fingerprint(data, args.out.with_name("rows.json"), rows=data.rows, model=model, loss=loss)
 print(f"Wrote {model.num_parameters():,} parameters to {args.out}.")
 print(f"The run's TOML file should say: rows = {len(data)}")

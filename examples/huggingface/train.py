@@ -1,14 +1,14 @@
-"""A volunteer's loop for a `transformers` model. Only the three marked lines differ from training alone."""
+"""A volunteer's loop for a `transformers` model. The two marked lines are all that it takes."""
 
 import argparse
 from pathlib import Path
 
 import swarmstep
-from torch.utils.data import DataLoader
 from torch.utils.tensorboard import SummaryWriter
 from transformers import AutoConfig, AutoModelForCausalLM
 
 from ..gpt import text
+from .loss import loss
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("invitation", help="the organiser's invitation, or a file that holds it")
@@ -22,17 +22,10 @@ args = parser.parse_args()
 config = AutoConfig.from_pretrained(Path(__file__).parent)
 data, _ = text.load(args.text, config.max_position_embeddings - 1)
 model = AutoModelForCausalLM.from_config(config).to(args.device)
-optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1: not torch.optim.AdamW
-loader = DataLoader(data, batch_sampler=optimizer.sampler(data.rows, args.batch_size))  # 2: not shuffle=True
+optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1
 
 with SummaryWriter(args.folder / "tensorboard") as board:
-    for rows in loader:
-        rows = rows.to(args.device)
-        loss = model(input_ids=rows, labels=rows).loss
-        loss.backward()
-        optimizer.step(loss=loss)  # 3: the loss is for the swarm's curve
-        optimizer.zero_grad()
-
+    for _ in optimizer.minimize(loss, data, args.batch_size, rows=data.rows):  # 2
         for seal in optimizer.seals():
             if seal.loss is not None:
                 board.add_scalar("loss/swarm", seal.loss, seal.epoch)

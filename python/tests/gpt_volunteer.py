@@ -9,9 +9,9 @@ from pathlib import Path
 import swarmstep
 from runs import ON_LOOPBACK
 from safetensors.torch import save_file
-from torch.utils.data import DataLoader
 
 from examples.gpt import text
+from examples.gpt.loss import loss
 from examples.gpt.model import GPT, PRESETS
 
 SHAPE = PRESETS["tiny"]
@@ -22,13 +22,8 @@ def train(shared: Path, folder: Path, batch_size: int, invitation: str | None) -
     model = GPT(SHAPE)
     optimizer = swarmstep.Optimizer(model, invitation, folder=folder, **ON_LOOPBACK)
     print(json.dumps({"address": optimizer.address, "key": optimizer.key}), flush=True)
-    for rows in DataLoader(data, batch_sampler=optimizer.sampler(data, batch_size), num_workers=1):
-        loss = model.loss(rows)
-        loss.backward()
-        # Slow enough for every peer to have a part in an epoch.
-        time.sleep(0.1)
-        before = optimizer.epoch
-        optimizer.step(loss=loss)
+    before = optimizer.epoch
+    for _ in optimizer.minimize(loss, data, batch_size, rows=data.rows, num_workers=1):
         for seal in optimizer.seals():
             rows_by = [(one.peer, optimizer.rows_of(one.ids)) for one in seal.contributions]
             hashes = {"seal": seal.hash, "parent": seal.parent, "state": seal.state}
@@ -40,6 +35,9 @@ def train(shared: Path, folder: Path, batch_size: int, invitation: str | None) -
             print(json.dumps({"epoch": optimizer.epoch, "has": optimizer.state_hash, "bits": bits}), flush=True)
         if (shared / "last").exists() and optimizer.epoch >= int((shared / "last").read_text()):
             return
+        before = optimizer.epoch
+        # Slow enough for every peer to have a part in an epoch.
+        time.sleep(0.1)
 
 
 if __name__ == "__main__":

@@ -11,27 +11,28 @@ import torch
 from runs import PATIENCE_S, SGD, command, wait_until
 from safetensors.torch import load_file
 from torch import nn
-from torch.utils.data import DataLoader
 
 
 def amend(office, peer, *words):
     return command("amend", "--dir", office.dir, "--peer", peer.address, "--yes", *words)
 
 
+def mean_output(model, batch):
+    return model(batch).mean(), len(batch)
+
+
 @pytest.mark.parametrize("workers", [0, 2])
-def test_a_loader_stops_at_the_end_of_the_schedule_and_leaves_the_last_state_in_the_model(office, workers):
+def test_minimize_stops_at_the_end_of_the_schedule_and_leaves_the_last_state_in_the_model(office, workers):
     model, data = nn.Linear(1, 1, bias=False), torch.ones(1000, 1)
     nn.init.zeros_(model.weight)
     schedule = '[schedule]\nwarmup_epochs = 2\nstable_epochs = 3\ndecay = "linear"\ndecay_epochs = 4\n'
     office.init(model, SGD + schedule, rows=1000)
     optimizer = office.first(model)
-    for batch in DataLoader(data, batch_sampler=optimizer.sampler(data, 8), num_workers=workers):
-        model(batch).mean().backward()
-        optimizer.step()
+    for _ in optimizer.minimize(mean_output, data, 8, num_workers=workers):
+        pass
     assert optimizer.ended and optimizer.status()["epochs_closed"] == 9
     assert model.weight.item() == -sum([0.5, 1, 1, 1, 1, 0.75, 0.5, 0.25, 0])
-    with pytest.raises(swarmstep.RunEndedError):
-        optimizer.step()
+    assert list(optimizer.minimize(mean_output, data, 8)) == []
 
 
 def test_every_step_has_the_rate_the_target_and_the_clipping_that_the_audit_lists(office):
@@ -66,12 +67,13 @@ def test_trainers_wait_through_a_pause_and_all_finish_with_the_saved_checkpoint(
     office.init(models[0], f'[optimizer]\nkind = "{kind}"\n', rows=4000, staleness=1, checkpoint_every=100_000)
     first = office.first(models[0])
 
+    def loss(model, batch):
+        return (model(batch) - batch.sum(1, True).sin()).pow(2).mean(), len(batch)
+
     def train(model, name=None):
         optimizer = office.join(name, first.address, model) if name else first
-        for batch in DataLoader(data, batch_sampler=optimizer.sampler(data, 2)):
+        for _ in optimizer.minimize(loss, data, 2):
             time.sleep(0.1)
-            (model(batch) - batch.sum(1, True).sin()).pow(2).mean().backward()
-            optimizer.step()
         return optimizer
 
     pool = ThreadPoolExecutor()
@@ -91,19 +93,3 @@ def test_trainers_wait_through_a_pause_and_all_finish_with_the_saved_checkpoint(
         torch.testing.assert_close(
             dict(model.state_dict()), load_file(office.folder / "last.safetensors"), rtol=0, atol=0
         )
-
-
-def test_a_loop_that_clips_is_warned_once_the_run_has_ceased_to(office):
-    office.init(model := nn.Linear(1, 1), clip_norm=1.0)
-    optimizer = office.first(model)
-
-    def train_until_warned(warned):
-        model(torch.rand(16, 1)).mean().backward()
-        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
-        optimizer.step(samples=16)
-        return any("clip" in str(it.message) for it in warned)
-
-    with pytest.warns(UserWarning, match="the run does not clip") as warned, ThreadPoolExecutor() as pool:
-        assert not train_until_warned(warned)
-        amending = pool.submit(amend, office, optimizer, "--no-clipping")
-        wait_until(lambda: train_until_warned(warned) and amending.done())

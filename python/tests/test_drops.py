@@ -4,9 +4,9 @@ from contextlib import suppress
 from urllib.request import urlopen
 
 import pytest
-import swarmstep
 import torch
 from runs import COMMAND, command, wait_until
+from swarmstep.training.feeds import KEPT_ROWS
 from torch import nn
 
 from bench.swarm import free_address
@@ -14,67 +14,46 @@ from bench.swarm import free_address
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
 
 
-def backward(model, value=1.0):
-    (value * model.weight.sum()).backward()
+def loss(model, batch):
+    return batch.mean() * model.weight.sum(), len(batch)
 
 
-def not_finite(model, optimizer):
-    backward(model, torch.nan)
-    optimizer.step(samples=1)
+def train(optimizer, values, loss=loss, **settings):
+    """The checks of the loss have sound rows to look at, since a stream's first rows come before these."""
+    rows = torch.tensor([*range(1, KEPT_ROWS + 1), *values], dtype=torch.float32)
+    batches = optimizer.minimize(loss, iter(rows), 1, **settings)
+    for _ in range(KEPT_ROWS):
+        next(batches)
+    return batches
 
 
-def too_large(model, optimizer):
-    backward(model, 1e9)
-    optimizer.step(samples=1)
+def not_finite(_model, optimizer):
+    next(train(optimizer, [torch.nan]))
 
 
-def no_gradient(_model, optimizer):
-    optimizer.step(samples=1)
+def too_large(_model, optimizer):
+    next(train(optimizer, [1e9]))
 
 
-def scaler(model, optimizer):
-    scaling = torch.amp.GradScaler("cpu")
-    scaling.scale(torch.inf * model.weight.sum()).backward()
-    scaling.step(optimizer, samples=1)
+def scaler(_model, optimizer):
+    next(train(optimizer, [1e36], loss_scale=1024))
 
 
 def parameters_changed(model, optimizer):
-    backward(model)
+    batches = train(optimizer, [0.5])
     model.weight.data += 1
-    optimizer.step(samples=1)
-
-
-def interrupted(model, optimizer):
-    backward(model)
-    with pytest.raises(swarmstep.DataSetError):
-        optimizer.step()
-
-
-def rows_unknown(model, optimizer):
-    next(batches := iter(optimizer.sampler(range(64), 1)))
-    try:
-        raise KeyboardInterrupt
-    except KeyboardInterrupt:
-        optimizer.zero_grad()
     next(batches)
-    backward(model)
-    optimizer.step(batches=2)
 
 
-def repeated(model, optimizer):
-    for value in (1, 2, 1):
-        backward(model, value)
-        optimizer.step(samples=1)
+def repeated(_model, optimizer):
+    next(train(optimizer, [3]))
 
 
-@pytest.mark.parametrize(
-    "mistake", [not_finite, too_large, no_gradient, scaler, parameters_changed, interrupted, rows_unknown, repeated]
-)
+@pytest.mark.parametrize("mistake", [not_finite, too_large, scaler, parameters_changed, repeated])
 def test_a_dropped_batch_is_counted_once_under_its_reason(office, mistake):
     model = nn.Linear(1, 1, bias=False)
-    office.init(model, rows=64)
+    office.init(model, target_samples=1000)
     optimizer = office.first(model)
-    optimizer.skip()
     mistake(model, optimizer)
     status = wait_until(lambda: (status := optimizer.status())["batches_dropped"] and status)
     assert (status["batches_dropped"], status["drop_reasons"]) == (1, {mistake.__name__: 1})
@@ -96,12 +75,15 @@ def test_a_batch_that_misses_its_epoch_is_counted_and_those_in_time_are_not(offi
 
 def test_the_command_and_the_metrics_give_the_reasons(office):
     model = nn.Linear(1, 1, bias=False)
-    office.init(model)
+    office.init(model, target_samples=1000)
     optimizer = office.first(model)
-    for mistake in (no_gradient, no_gradient, parameters_changed):
-        mistake(model, optimizer)
+    batches = train(optimizer, [torch.nan, torch.nan, 0.5])
+    next(batches), next(batches)
+    model.weight.data += 1
+    next(batches)
+    wait_until(lambda: optimizer.status()["batches_dropped"] == 3)
     said = command("status", "--dir", optimizer.folder)
-    assert "2 batches since it started: there was no gradient" in said
+    assert "2 batches since it started: the gradient or the loss was NaN or infinite" in said
     assert "1 batch since it started: the loop had changed the parameters" in said
     address = free_address()
     office.spawn(COMMAND, "dashboard", "--dir", optimizer.folder, "--port", address.rpartition(":")[2])
@@ -111,4 +93,4 @@ def test_the_command_and_the_metrics_give_the_reasons(office):
             return page.read().decode()
 
     lines = wait_until(metrics).splitlines()
-    assert [line.split()[-1] for line in lines if 'reason="no_gradient"' in line] == ["2"]
+    assert [line.split()[-1] for line in lines if 'reason="not_finite"' in line] == ["2"]

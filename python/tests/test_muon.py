@@ -38,11 +38,9 @@ def test_a_transformer_takes_pytorchs_steps_under_clipping_and_is_exported_and_r
         return model(rows, labels=rows).loss * [1, 4, 0.1][epoch % 3]
 
     with office.first(model) as optimizer:
-        for _ in optimizer.sampler(data, batch_size=16):
+        for _ in optimizer.minimize(lambda model, batch, epoch: (loss(model, epoch), len(batch)), data, 16):
             if optimizer.epoch >= 5:
                 break
-            loss(model, optimizer.epoch).backward()
-            optimizer.step(weight=16)
         epochs = optimizer.epoch
 
     owners, first = muon.owners(reference), copy.deepcopy(reference.state_dict())

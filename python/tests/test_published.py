@@ -1,5 +1,7 @@
 """Files that other programs wrote are first weights, and exports load with those programs' calls."""
 
+from itertools import cycle
+
 import pytest
 import swarmstep
 import torch
@@ -36,12 +38,16 @@ def export(office, model, *options):
     return folder
 
 
+def train_once(optimizer, model):
+    """On all of `TOKENS`."""
+    next(optimizer.minimize(lambda _, rows: (model(rows, labels=rows).loss, len(rows)), cycle(TOKENS), len(TOKENS)))
+
+
 def assert_trains_and_exports(office, original, model):
     original(TOKENS, labels=TOKENS).loss.backward()
     torch.optim.SGD(original.parameters(), lr=1.0).step()
     with office.first(model) as optimizer:
-        model(TOKENS, labels=TOKENS).loss.backward()
-        optimizer.step(samples=4)
+        train_once(optimizer, model)
     torch.testing.assert_close(model(TOKENS).logits, original(TOKENS).logits)
     loaded = type(model).from_pretrained(export(office, model))
     torch.testing.assert_close(loaded(TOKENS).logits, original(TOKENS).logits)
@@ -103,8 +109,13 @@ def test_batchnorm_statistics_in_a_published_file_are_averaged(office):
     model = nn.BatchNorm1d(1, momentum=1.0)
     begin(office, model.state_dict())
     optimizer = office.first(model)
-    model(torch.tensor([[1.0], [3.0]])).sum().backward()
-    optimizer.step(samples=4)
+    next(
+        optimizer.minimize(
+            lambda _, rows: (0 * model(rows).sum() + model.bias.sum(), len(rows)),
+            cycle(torch.tensor([[1.0], [3.0]])),
+            4,
+        )
+    )
     assert (model.running_mean.item(), model.num_batches_tracked.item()) == (2, 1)
     assert office.join("ann", optimizer.address).averaged["running_mean"].tolist() == [2]
 
@@ -154,8 +165,7 @@ def test_a_module_of_the_loops_own_may_hold_a_model_with_fused_experts(office):
     original.save_pretrained(folder := office.folder / "hub")
     begin(office, load_file(folder / "model.safetensors"))
     optimizer = office.first(nn.ModuleDict({"model": (model := type(original).from_pretrained(folder))}))
-    for one in (original, model):
-        one(TOKENS, labels=TOKENS).loss.backward()
+    original(TOKENS, labels=TOKENS).loss.backward()
     torch.optim.SGD(original.parameters(), lr=1.0).step()
-    optimizer.step(samples=4)
+    train_once(optimizer, model)
     torch.testing.assert_close(model.state_dict(), original.state_dict(), atol=1e-6, rtol=1e-5)

@@ -14,13 +14,13 @@ DATA = torch.arange(1000)
 def train(model, optimizer, last_epoch):
     """Gives the parameters at each epoch, and the learning rate for each tag. Every gradient is 1."""
     states, rates = {}, {}
-    for _ in optimizer.sampler(DATA, batch_size=4):
+    batches = optimizer.minimize(lambda model, batch: (model.weight.sum(), len(batch)), DATA, 4)
+    while True:
         states[optimizer.epoch] = model.weight.detach().clone()
         rates[optimizer.tag] = optimizer.param_groups[0]["lr"]
         if optimizer.epoch >= last_epoch:
             return states, rates
-        model.weight.sum().backward()
-        optimizer.step()
+        next(batches)
 
 
 @pytest.mark.parametrize("staleness", [0, 1])

@@ -1,6 +1,7 @@
 """The updates of real peers: a weighted mean, clipped as a whole, and zero where nobody has a gradient."""
 
 import copy
+import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,7 +10,6 @@ import pytest
 import torch
 from runs import PATIENCE_S, command
 from torch import nn
-from torch.utils.data import DataLoader
 
 NAMES = ["ada", "bob"]
 TARGET = 24
@@ -115,9 +115,7 @@ def train_bigram(office, width, optimizer, **keys):
     others = [office.join(name, first.address, model) for name, model in zip(NAMES, models[1:], strict=True)]
 
     def batches(index, peer):
-        for rows in DataLoader(texts, batch_sampler=peer.sampler(texts, index + 1)):
-            models[index](rows).backward()
-            yield peer.step(weight=rows[:, 1:].count_nonzero())
+        return peer.minimize(lambda model, rows: (model(rows), rows[:, 1:].count_nonzero()), texts, index + 1)
 
     # The last position moves only once a text of the full length has counted.
     seals = together([first, *others], batches, is_awaited=lambda seal: texts[rows_in(seal, first), -1].any())
@@ -143,9 +141,10 @@ def test_running_statistics_are_neither_clipped_nor_counted_in_the_norm(office, 
     model = nn.Sequential(nn.BatchNorm1d(200), nn.Linear(200, 200))
     office.init(model, clip_norm=0.5, codec=codec)
     optimizer, before = office.first(model), nn.utils.parameters_to_vector(model.parameters()).detach()
+    rows = (1000 + torch.randn(200) for _ in itertools.count())
+    batches = optimizer.minimize(lambda model, batch: (100 * model(batch).square().mean(), len(batch)), rows, 16)
     while optimizer.epoch < 1:
-        (100 * model(1000 + torch.randn(16, 200)).square().mean()).backward()
-        optimizer.step(samples=16)
+        next(batches)
     assert (nn.utils.parameters_to_vector(model.parameters()) - before).norm().item() == pytest.approx(0.5, rel=1e-3)
     assert (model[0].running_mean > 99).all()
 

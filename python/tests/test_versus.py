@@ -3,7 +3,7 @@
 import torch
 
 from bench.versus.figures import epochs
-from bench.versus.model import LEARNING_RATE, Model
+from bench.versus.model import FEATURES, LEARNING_RATE, Model
 
 
 def test_the_parameters_tell_the_epoch_and_whose_batches_moved_them():
@@ -13,7 +13,7 @@ def test_the_parameters_tell_the_epoch_and_whose_batches_moved_them():
         tally, digest = model.tally.detach().clone(), model.digest()
         optimizer.zero_grad()
         for peer, number in batches:
-            model.backward(peer, number, samples=4)
+            model.loss(peer, number, torch.randn(4, FEATURES)).backward()
         for parameter in model.parameters():
             parameter.grad /= len(batches)
         optimizer.step()
