@@ -33,8 +33,8 @@ class Swarm:
             (out / folder).mkdir()
         office, address = out / "organiser", free_address()
         for words in [
-            ["init", out / "run.toml", "--dir", office, "--peer", address],
-            ["invite", "volunteer", "--dir", office, "--out", out / "invitation"],
+            ["init", f"{out}/run.toml", f"--dir={office}", f"--peer={address}"],
+            ["invite", "volunteer", f"--dir={office}", f"--out={out}/invitation"],
         ]:
             subprocess.run([*COMMAND, *words], env=ENVIRONMENT, check=True, stdout=subprocess.DEVNULL)
         self.founder = self._spawn("founder", [*COMMAND, "join", "--dir", office / "first-peer", "--listen", address])

@@ -1,0 +1,1 @@
+"""Trials that need a graphics card. Each can also try itself on a processor."""
