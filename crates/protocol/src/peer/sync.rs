@@ -107,7 +107,7 @@ impl Peer {
             self.lobby.inherit(&papers.addresses);
         }
         let lively = papers.round.as_ref().is_some_and(|(_, age)| age.get() < LIVELY_FOR);
-        let lively = lively && !self.has_seen_round_end(&papers);
+        let lively = lively && !self.has_gone_past(&papers);
         let moved = match self.learn(papers.seals, papers.tip, lively) {
             Ok(moved) => moved,
             Err(error) => return self.cx.refuse(Some(from), error),
@@ -146,12 +146,12 @@ impl Peer {
         }
     }
 
-    /// Whether this peer has the seal of the view change's round that `papers` name. Its last members still call such a round
-    /// lively, but that is no reason to go back to it, unless a quorum is there.
-    fn has_seen_round_end(&self, papers: &Papers) -> bool {
+    /// Whether `papers` name a view change's round on a seal that this peer has gone on from. Anybody can begin such a
+    /// round, and its last members call it lively after its end. So it is no reason to go back, unless a quorum is there.
+    fn has_gone_past(&self, papers: &Papers) -> bool {
         let Some((NewView::Mustered { term, roster, .. }, _)) = &papers.round else { return false };
-        let Some([next, ..]) = self.replica.chain.after(papers.tip) else { return false };
-        next.round != self.cx.anchors.newest().round && next.round == Plan::id_of(papers.tip, *term, roster)
+        matches!(self.replica.chain.after(papers.tip), Some([_, ..]))
+            && Plan::id_of(papers.tip, *term, roster) != self.cx.anchors.newest().round
     }
 
     /// Checks seals and follows them, if they end in a better tip, on which there may be a `lively` round. True if they do.

@@ -276,7 +276,9 @@ impl Round {
         self.warm_up(cx, status, exchange);
         self.fetch_updates(cx, status, exchange);
         let is_closing = self.outlook(cx.now).within() == Some(Duration::ZERO);
-        exchange.claim.is_lagging = lag.is_some() && (is_closing || !status.ready);
+        // The others' users see the epoch before meanwhile. A member that has just started may tell none below the newest.
+        let owes_first_answer = self.seat.is_some() && !status.announced;
+        exchange.claim.is_lagging = lag.is_some() && (is_closing || !status.ready || owes_first_answer);
         let outcome = self.decide(cx, status, replica);
         self.note_stage(cx);
         outcome

@@ -11,7 +11,7 @@ use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::SLOW_BALLOT_LIFE;
 
-/// A round is remembered for this long after the next one began, which is longer than an anchor stays fresh.
+/// A round is remembered for this long after the next one began, and while an anchor that named it by then is fresh.
 const KEPT_FOR: Duration = ms(30_000);
 /// Or for this long, if this peer has stayed on its branch and no later round is anchored. With slow disks each phase may
 /// take a ballot's whole life, and two anchors in a row may name one round.
@@ -38,7 +38,8 @@ pub(crate) struct Rounds(VecDeque<Entered>);
 impl Rounds {
     pub fn enter(&mut self, cx: &Context, head: Seal, plan: Arc<Plan>) {
         self.0.push_back(Entered { head, plan, at: cx.now });
-        while self.0.len() > MAX_KEPT || !self.is_recent_at(cx, 0) {
+        let anchored = self.was_lately_anchored(cx).then(|| cx.anchors.newest().round);
+        while self.0.len() > MAX_KEPT || !self.was_recent(cx, 0, cx.now) && anchored != Some(self.0[0].plan.id) {
             self.0.pop_front();
         }
     }
@@ -47,28 +48,32 @@ impl Rounds {
         self.0.iter().rfind(|entered| entered.plan.id == round)
     }
 
+    fn place(&self, round: RoundId) -> Option<usize> {
+        self.0.iter().rposition(|entered| entered.plan.id == round)
+    }
+
     /// Whether this peer entered `round` after `other`.
     pub fn is_later(&self, round: RoundId, other: RoundId) -> bool {
-        let place = |round| self.0.iter().rposition(|entered| entered.plan.id == round);
-        place(round) > place(other)
+        self.place(round) > self.place(other)
     }
 
     /// Whether this peer is in a round, or has only lately left it.
     pub fn is_recent(&self, cx: &Context, round: RoundId) -> bool {
-        self.0.iter().rposition(|entered| entered.plan.id == round).is_some_and(|place| self.is_recent_at(cx, place))
+        self.place(round).is_some_and(|place| self.was_recent(cx, place, cx.now))
     }
 
-    fn is_recent_at(&self, cx: &Context, place: usize) -> bool {
-        let Some(left_for) = self.0.get(place + 1).map(|next| cx.now - next.at) else { return true };
+    fn was_recent(&self, cx: &Context, place: usize, then: Time) -> bool {
+        let Some(left_for) = self.0.get(place + 1).map(|next| then - next.at) else { return true };
         let (branch, anchored) = (self.0[place].branch(), cx.anchors.newest().round);
         let may_be_named = || self.0.range(place + 1..).all(|it| it.branch() == branch && it.plan.id != anchored);
         left_for <= KEPT_FOR || left_for <= KEPT_ON_BRANCH_FOR && may_be_named()
     }
 
-    /// Whether the newest anchor is fresh, and names a round that this peer is in or has only lately left. A quorum that
-    /// cannot train stays in one round, and goes on naming it long after the others have gone their own way.
+    /// Whether the newest anchor is fresh, and names a round that this peer was in or had only lately left when it was made.
+    /// A quorum that cannot train stays in one round, and goes on naming it long after the others have gone their own way.
     pub fn was_lately_anchored(&self, cx: &Context) -> bool {
-        cx.anchors.age(cx.now).is_some() && self.is_recent(cx, cx.anchors.newest().round)
+        let anchored = cx.anchors.age(cx.now).zip(self.place(cx.anchors.newest().round));
+        anchored.is_some_and(|(age, place)| self.was_recent(cx, place, cx.now - age))
     }
 
     /// The round that the newest anchor names, if that is fresh and this peer has been in it.

@@ -245,11 +245,13 @@ impl Voters {
         line
     }
 
-    /// Those who may gather the votes in a round, in turn. With nobody to dial there is one, who serves itself at least.
+    /// Those who may gather the votes in a round, in turn. With nobody to dial, as when the only such peer has a full disk
+    /// and so no seat, the round's leader is the one whom every member reaches.
     pub(crate) fn leaders<'a>(&self, plan: &'a Plan) -> Vec<&'a PeerInfo> {
         let mut line = self.line(plan);
-        if line.iter().any(|info| info.contact.address.is_some()) {
-            line.retain(|info| info.contact.address.is_some());
+        line.retain(|info| info.contact.address.is_some());
+        if line.is_empty() {
+            line.extend(plan.deciders.first().map(|&seat| plan.info(seat)));
         }
         line
     }
