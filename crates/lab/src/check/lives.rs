@@ -11,6 +11,8 @@ use crate::scenario::Activity;
 const SHUTDOWN_S: f64 = 5.0;
 /// How long a peer that comes online, or whose cut heals, may take to find the swarm and tell it its mark.
 const GET_IN_TOUCH_S: f64 = 5.0;
+/// A first answer may cross the news of an epoch that somebody has reached less than this long before.
+const CROSSING_S: f64 = 1.0;
 
 #[derive(Default)]
 struct Life {
@@ -103,7 +105,9 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
 /// Judges an answer that is not below the mark on a peer's disk, but below one that it had on an earlier disk.
 fn check_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line, epoch: u64, findings: &mut Findings) {
     let Some(own) = lives.get(peer).filter(|own| (own.mark..own.highest).contains(&epoch)) else { return };
-    let knows_better = |life: &Life| life.exit.is_none() && life.cuts + own.cuts == 0 && life.mark >= own.highest;
+    // If everybody had forgotten the number, the swarm may come to it anew in just this moment.
+    let has_known = |life: &Life| life.mark.min(life.mark_at(own.online_at_s.max(line.t - CROSSING_S))) >= own.highest;
+    let knows_better = |life: &Life| life.exit.is_none() && life.cuts + own.cuts == 0 && has_known(life);
     let back_for_s = |life: &Life| line.t - life.online_at_s.max(life.healed_at_s).max(own.healed_at_s);
     let fault = || format!("had told epoch {} before its disk was replaced", own.highest);
     let others = lives.iter().filter(|(_, life)| knows_better(life) && back_for_s(life) >= GET_IN_TOUCH_S);

@@ -117,6 +117,20 @@ fn an_old_disk_lets_an_epoch_fall_to_where_it_was_on_that_disk_and_no_further() 
 }
 
 #[test]
+fn a_first_answer_may_cross_the_news_of_an_epoch_that_everybody_had_forgotten_but_not_come_long_after_it() {
+    for (answers_at_s, is_blamed) in [(40.1, false), (41.5, true)] {
+        let mut script = clean();
+        ALL.iter().for_each(|peer| restart(&mut script, 21.0, peer, Exit::Wipe));
+        script.add(40.0, "p", caught_up("a3"));
+        script.add(answers_at_s, "q", caught_up("a2"));
+        match is_blamed {
+            true => assert_broken(&script, EpochsAndTags, Some("q"), "had told epoch 3"),
+            false => assert_kept(&script),
+        }
+    }
+}
+
+#[test]
 fn a_contribution_sealed_under_another_tag_is_caught() {
     let mut script = clean();
     script.offered("a3/q").epoch = 2;
