@@ -37,12 +37,13 @@ fn an_address_that_came_while_the_disk_was_full_is_written_down_afterwards() {
 }
 
 /// An update takes 4 s of the server's uplink, and the state 12 s. So a peer that no seal waits for falls ever further behind.
-fn beside_a_busy_server(full_for_s: u32) -> impl Iterator<Item = Played> {
+pub fn beside_a_busy_server(full_for_s: u32) -> impl Iterator<Item = Played> {
     (1..=20).map(move |seed| {
         let text = format!(
             r#"
             seed = {seed}
             duration_s = 240
+            overtaking = false
             run = {{ target_samples = 95, padding_mb = 4, padding_optimizer = "adamw", checkpoint_every = 5, codec = "f32" }}
             class = [
                 {{ name = "server", count = 1, samples_per_s = 5, up_mbit = 8, latency_ms = 10 }},
@@ -59,7 +60,7 @@ fn beside_a_busy_server(full_for_s: u32) -> impl Iterator<Item = Played> {
 }
 
 /// Whether the peer whose disk was full tells an epoch within so long of having room.
-fn answers_within(played: &Played, limit_s: f64) -> bool {
+pub fn answers_within(played: &Played, limit_s: f64) -> bool {
     let freed = played.lines.iter().find(|line| matches!(line.entry, Entry::Disturbed { on: false, .. }));
     let freed_s = freed.expect("it has room again").t;
     let own = played.lines.iter().filter(|line| line.peer.as_ref().is_some_and(|peer| peer.starts_with("full")));

@@ -5,6 +5,8 @@ use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
 use swarmstep_protocol::Change;
 
+use crate::full_disks::{answers_within, beside_a_busy_server};
+
 pub const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
 
 /// Trainers on good links, some online at the launch and some not.
@@ -199,20 +201,7 @@ fn restarted_peers_answer_within_a_minute_of_their_only_servers_return() {
 #[test]
 #[should_panic(expected = "known issue LATE 48")]
 fn a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_has_room() {
-    let run = "target_samples = 95, padding_mb = 4, padding_optimizer = 'adamw', checkpoint_every = 5, codec = 'f32'";
-    let classes = [
-        "name = 'server', count = 1, samples_per_s = 5, up_mbit = 8, latency_ms = 10",
-        "name = 'sound', count = 3, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false",
-        "name = 'full', count = 1, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false",
-    ];
-    let classes = classes.map(|class| format!("{{ {class} }}"));
-    let fills = [80, 110, 100].map(|s| format!("{{ at_s = 30, do = 'fill', class = 'full', for_s = {s} }}"));
-    let is_in_time = fills.iter().flat_map(|fill| plays(run, &classes, fill, 240)).all(|played| {
-        let freed = played.lines.iter().find(|line| matches!(line.entry, Entry::Disturbed { on: false, .. }));
-        let freed_s = freed.expect("it has room again").t;
-        let (answered_s, ..) = told(&played, "full").find(|told| told.0 > freed_s).expect("it catches up");
-        answered_s <= freed_s + 10.0
-    });
+    let is_in_time = [80, 110, 100].into_iter().flat_map(beside_a_busy_server).all(|it| answers_within(&it, 10.0));
     assert!(is_in_time, "known issue LATE 48: it is still downloading");
 }
 

@@ -45,8 +45,9 @@ pub struct PeerLoad {
 }
 
 impl PeerLoad {
+    /// Too few by the chunks that were still queued at the end, since those count from when they are written.
     pub(super) fn control_bytes(&self) -> u64 {
-        self.bytes - self.tensor_bytes
+        self.bytes.saturating_sub(self.tensor_bytes)
     }
 }
 
