@@ -1,49 +1,71 @@
 //! The fixed fuzz seeds that every change must pass.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use swarmstep_lab::fuzz::{
-    self, Case, FIRST_CODED_SEED, FIRST_KEEPERS_SEED, FIRST_OVERTAKING_SEED, FIRST_STRAINED_SEED,
-};
+use swarmstep_lab::fuzz::{self, Case};
+use swarmstep_lab::scenario::{Codec, Deed, PaddingOptimizer};
+use swarmstep_lab::sim::Intervention;
+use swarmstep_protocol::{OLDEST_VERSION, VERSION};
+
+const SEEDS: Range<u64> = 0..800;
 
 #[test]
-fn three_hundred_storms_break_no_promise_and_every_swarm_recovers() {
-    weather(0..300, false);
-}
-
-/// No run that began before there were stewards has one.
-#[test]
-fn the_same_holds_for_those_storms_of_up_to_twelve_peers_with_no_steward() {
-    let failures = Mutex::new(Vec::new());
-    fuzz::for_each_seed(0..300, jobs(), |seed| {
-        let mut case = Case::draw(seed);
-        case.scenario.run.steward = false;
-        let failure = (case.scenario.enrol().len() <= 12).then(|| case.play().1).flatten();
-        failures.lock().unwrap().extend(failure.map(|failure| format!("seed {seed}: {failure}")));
+fn eight_hundred_storms_break_no_promise_and_every_swarm_recovers() {
+    let (failures, punched) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    fuzz::for_each_seed(SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(16), |seed| {
+        let case = Case::draw(seed);
+        let (played, failure) = case.play();
+        failures.lock().unwrap().extend(failure.map(|it| format!("swarmstep lab fuzz --seeds {seed}: {it}")));
+        punched.lock().unwrap().extend((played.holes > 0).then(|| features(&case)));
     });
-    assert_eq!(failures.into_inner().unwrap(), [""; 0]);
+    let (failures, punched) = (failures.into_inner().unwrap(), punched.into_inner().unwrap());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    // Peers punch only where that helps, so no case shows that they will.
+    assert!(punched.contains(&[true; FEATURES]), "no holes were punched in a storm that has everything");
+    assert_eq!(combinations(&punched, &[0, 2, 3, 4]), 16, "holes were not punched in every kind of run");
+}
+
+const FEATURES: usize = 7;
+
+/// What a case really has, of what most runs have.
+fn features(Case { scenario, options }: &Case) -> [bool; FEATURES] {
+    [
+        scenario.overtaking,
+        scenario.classes.iter().any(|class| class.punch_share > 0.0),
+        options.one_state,
+        scenario.run.codec != Codec::F32,
+        scenario.run.padding_optimizer == PaddingOptimizer::Muon,
+        options.interventions.iter().any(|(_, it)| matches!(it, Intervention::Amend { .. })),
+        scenario.events.iter().any(|event| event.deed == Deed::Restore),
+    ]
+}
+
+/// In how many of their combinations the features at these places come.
+fn combinations(cases: &[[bool; FEATURES]], places: &[usize]) -> usize {
+    BTreeSet::from_iter(cases.iter().map(|has| Vec::from_iter(places.iter().map(|&place| has[place])))).len()
 }
 
 #[test]
-fn the_same_holds_for_forty_storms_with_codecs() {
-    weather(FIRST_CODED_SEED..FIRST_CODED_SEED + 40, false);
-}
-
-#[test]
-fn the_same_holds_for_sixty_storms_in_which_peers_have_room_for_one_state() {
-    weather(FIRST_CODED_SEED - 30..FIRST_CODED_SEED + 30, true);
-}
-
-#[test]
-fn the_same_holds_for_150_storms_of_which_a_third_have_several_groups_and_a_third_are_short_of_uplink() {
-    weather(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 150, false);
-}
-
-#[test]
-fn the_same_holds_for_forty_storms_of_runs_whose_owners_run_the_optimizer() {
-    weather(FIRST_KEEPERS_SEED..FIRST_KEEPERS_SEED + 30, false);
-    weather(FIRST_KEEPERS_SEED + 30..FIRST_KEEPERS_SEED + 40, true);
+fn those_storms_mostly_have_what_ships_and_have_any_five_features_in_every_combination() {
+    let cases = Vec::from_iter(SEEDS.map(Case::draw));
+    let drawn = Vec::from_iter(cases.iter().map(features));
+    for place in 0..FEATURES {
+        assert!(2 * drawn.iter().filter(|has| has[place]).count() > drawn.len(), "feature {place}");
+    }
+    for set in (0..1u32 << FEATURES).filter(|set| set.count_ones() == 5) {
+        let places = Vec::from_iter((0..FEATURES).filter(|place| set >> place & 1 == 1));
+        assert_eq!(combinations(&drawn, &places), 32, "features {places:?}");
+    }
+    let has_enough = |least: usize, kind: fn(&Case) -> bool| {
+        let drawn = Vec::from_iter(cases.iter().filter(|case| kind(case)).map(features));
+        drawn.len() >= least && (0..FEATURES).all(|place| combinations(&drawn, &[place]) == 2)
+    };
+    assert!(has_enough(600, |case| case.options.version == VERSION));
+    assert!(has_enough(20, |case| case.options.version == OLDEST_VERSION));
+    assert!(has_enough(150, |case| !case.scenario.run.steward));
+    assert!(has_enough(80, |case| case.scenario.enrol().len() >= 50));
 }
 
 /// `only_way_in.rs` aims at their causes, which any change to the protocol may take these seeds past.
@@ -83,24 +105,16 @@ fn a_peer_whose_own_wait_for_a_newer_state_is_over_still_says_what_the_swarm_wai
 }
 
 #[test]
-fn storms_in_which_messages_overtake_chunks_break_no_promise() {
-    weather(FIRST_OVERTAKING_SEED..FIRST_OVERTAKING_SEED + 30, false);
+fn a_quorum_does_not_go_back_an_epoch_for_one_peer_that_has_changed_view_on_the_anchored_head() {
+    crate::pinned::replay(&[79_000_020]);
 }
 
-fn jobs() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+#[test]
+fn a_restarted_member_gets_the_update_for_its_first_answer_ahead_of_those_who_have_answered() {
+    crate::pinned::replay(&[79_003_788]);
 }
 
-fn weather(seeds: Range<u64>, one_state: bool) {
-    let failures = Mutex::new(Vec::new());
-    fuzz::for_each_seed(seeds, jobs(), |seed| {
-        let mut case = Case::draw(seed);
-        case.options.one_state = one_state;
-        if let (_, Some(failure)) = case.play() {
-            let flag = if one_state { " --one-state" } else { "" };
-            failures.lock().unwrap().push(format!("swarmstep lab fuzz --seeds {seed}{flag}: {failure}"));
-        }
-    });
-    let failures = failures.into_inner().unwrap();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+#[test]
+fn voters_who_cannot_be_dialled_agree_on_a_leader_while_the_only_server_has_no_seat() {
+    crate::pinned::replay(&[292]);
 }

@@ -1,5 +1,6 @@
 //! `swarmstep lab fuzz`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::num::ParseIntError;
 use std::ops::Range;
@@ -12,7 +13,7 @@ use std::time::Instant;
 
 use clap::Args;
 use swarmstep_lab::folder::{Folder, FolderError};
-use swarmstep_lab::fuzz::{self, Case, Coverage, Extra};
+use swarmstep_lab::fuzz::{self, Case, Coverage, Feature};
 use swarmstep_lab::sim::{Played, say};
 
 use super::tracing::Tracing;
@@ -20,14 +21,11 @@ use crate::Failure;
 
 #[derive(Args)]
 pub struct Fuzz {
-    /// The seeds from A up to but not including B, or one seed, which is then played with a line for each seal.
-    /// From 1000000 on they draw a codec too. From 10000000 on a quarter do, a third have several groups, and a third
-    /// are short of uplink. From 1000000000 on the owners run the optimizer.
-    /// From 1000000000000 on the run is amended, and half have Muon. From 20000000000000 on the peers punch holes
+    /// The seeds from A up to but not including B, or one seed, which is then played with a line for each seal
     #[arg(long, value_name = "A..B", value_parser = seeds, required_unless_present = "case")]
     seeds: Option<Range<u64>>,
     /// Play the case in this file, as --out has written it
-    #[arg(long, value_name = "FILE", conflicts_with = "seeds")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seeds", "add", "without", "one_state", "wrong_steps"])]
     case: Option<PathBuf>,
     /// How many seeds to play at once [default: one for each core]
     #[arg(long)]
@@ -35,24 +33,20 @@ pub struct Fuzz {
     /// Stop at the first seed that fails by breaking this promise
     #[arg(long, value_name = "1-6", value_parser = clap::value_parser!(u8).range(1..=6))]
     until_promise: Option<u8>,
-    /// Have peers keep only one state in memory, as those of a large model do
-    // Tests large models' code at small sizes; seeds 604990, 10003022 and 10007116 showed bugs with it. Off because a
-    // small model's peers keep both states, and a seed should play what they do. Turn it on after changing the step or
-    // catching up. See journal/one-state.md, journal/fuzzing.md and journal/short-uplinks.md.
-    #[arg(long)]
+    /// Give every seed these features: overtaking, punching, one-state, codec, muon, amendments, steward, old-version,
+    /// several-groups, short-uplinks, wrong-steps, empty-folders, old-disks, full-disks, failed-reads, hung-disks,
+    /// broken-pairs. Otherwise each seed draws its own, but for the last two
+    #[arg(long, value_name = "FEATURE,..", value_delimiter = ',', value_parser = feature)]
+    add: Vec<Feature>,
+    /// Give no seed these features. Those with several groups take most of the time
+    #[arg(long, value_name = "FEATURE,..", value_delimiter = ',', value_parser = feature)]
+    without: Vec<Feature>,
+    /// The same as --add one-state
+    #[arg(long, hide = true)]
     one_state: bool,
-    /// Have up to a quarter of the machines miscalculate their steps for a while, on top of the seed's faults
-    // Found that a sole decider's wrong step was sealed, in 7 of 400 seeds at e00b87c. Off so that each seed keeps its
-    // own faults. Turn it on after changing how steps are checked. See journal/fuzzing.md, "Wrong steps".
-    #[arg(long)]
+    /// The same as --add wrong-steps
+    #[arg(long, hide = true)]
     wrong_steps: bool,
-    /// Add these kinds of fault to the seed's own: empty-folders, old-disks, full-disks, hung-disks, failed-reads,
-    /// broken-pairs
-    // Finds what the usual faults miss: `failed-reads` failed 31 of 80 seeds before LOST 6 was fixed. Off so that old
-    // seeds replay as they were. Turn them on after any change to disks or connections. See
-    // journal/bugs/check-01-kind-faults.md.
-    #[arg(long, value_name = "KIND,..", value_delimiter = ',', value_parser = extra)]
-    add: Vec<Extra>,
     /// Write the case, record and report of each failure, or of the one seed, to DIR/SEED
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -67,13 +61,22 @@ fn seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
     }
 }
 
-fn extra(name: &str) -> Result<Extra, String> {
-    let found = Extra::ALL.into_iter().find(|extra| extra.to_string() == name);
-    found.ok_or_else(|| format!("the kinds are {}", Extra::ALL.map(|extra| extra.to_string()).join(", ")))
+fn feature(name: &str) -> Result<Feature, String> {
+    let found = Feature::all().find(|feature| feature.to_string() == name);
+    found.ok_or_else(|| {
+        format!("the features are {}", Vec::from_iter(Feature::all().map(|it| it.to_string())).join(", "))
+    })
 }
 
 impl Fuzz {
-    pub fn execute(self) -> Result<ExitCode, Failure> {
+    fn features(&self, seed: u64) -> BTreeSet<Feature> {
+        let all = Feature::drawn_by(seed).into_iter().chain(self.add.iter().copied());
+        all.filter(|feature| !self.without.contains(feature)).collect()
+    }
+
+    pub fn execute(mut self) -> Result<ExitCode, Failure> {
+        self.add.extend(self.one_state.then_some(Feature::OneState));
+        self.add.extend(self.wrong_steps.then_some(Feature::WrongSteps));
         let given = self.case.as_deref().map(read).transpose()?;
         let seeds = given.as_ref().map(|case| case.scenario.seed..case.scenario.seed + 1);
         let seeds = seeds.or(self.seeds.clone()).unwrap_or_default();
@@ -94,13 +97,8 @@ impl Fuzz {
                 return;
             }
             played_count.fetch_add(1, Relaxed);
-            let mut case = given.clone().unwrap_or_else(|| Case::draw(seed));
+            let mut case = given.clone().unwrap_or_else(|| Case::draw_with(seed, &self.features(seed)));
             (case.options.talks, case.options.trace) = (count == 1, self.tracing.trace());
-            case.options.one_state |= self.one_state;
-            if self.wrong_steps {
-                case.add_wrong_steps();
-            }
-            self.add.iter().for_each(|extra| case.add(*extra));
             let (played, failure) = case.play();
             let (coverage, failures, written) = &mut *totals.lock().expect("adding up cannot panic");
             coverage.add(seed, &played);
@@ -112,9 +110,8 @@ impl Fuzz {
                 }
                 let (peers, zero_s) = (case.scenario.enrol().len(), played.lines.first().map_or(0.0, |line| -line.t));
                 say(format_args!("seed {seed} ({peers} peers, t = 0 at {zero_s:.1} s): {failure}"));
-                let flags = [(self.one_state, " --one-state"), (self.wrong_steps, " --wrong-steps")];
-                let mut flags: String = flags.into_iter().filter_map(|(given, flag)| given.then_some(flag)).collect();
-                flags.extend(self.add.iter().map(|extra| format!(" --add {extra}")));
+                let mut flags = String::from_iter(self.add.iter().map(|feature| format!(" --add {feature}")));
+                flags.extend(self.without.iter().map(|feature| format!(" --without {feature}")));
                 if given.is_none() {
                     say(format_args!("    swarmstep lab fuzz --seeds {seed}{flags}"));
                 }

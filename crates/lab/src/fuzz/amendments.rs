@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{Change, Halt, Samples};
+use swarmstep_protocol::{Change, Halt, Samples, VERSION};
 use swarmstep_tensor::{Codec, Decay, Stage};
 
 use super::{rounded, spread, swarm, weighted};
@@ -24,6 +24,13 @@ pub fn draw(run: &Run, calm: Calm, rng: &mut ChaCha8Rng) -> Vec<(f64, Interventi
         }
     }
     drawn
+}
+
+/// Most runs of an older `version` are upgraded at some moment.
+pub fn upgrade(version: u32, calm: Calm, rng: &mut ChaCha8Rng) -> Option<(f64, Intervention)> {
+    let at_s = rounded(rng.random_range(0.0..calm.last_strike_s));
+    let upgrade = Intervention::Amend { change: Change::Version(VERSION), ahead: 1 };
+    (version < VERSION && rng.random_ratio(2, 3)).then_some((at_s, upgrade))
 }
 
 /// The swarm's links and its calm were drawn for the run's first codec and target, so neither grows.

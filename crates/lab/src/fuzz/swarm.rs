@@ -1,11 +1,13 @@
 //! Draws a swarm that physics allows to keep the promises: mostly a small one, with mixed links and speeds.
 
+use std::collections::BTreeSet;
+
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use swarmstep_protocol::PeerKey;
 use swarmstep_tensor::Stage;
 
-use super::{rounded, spread, weighted};
+use super::{Feature, rounded, spread, stream, weighted};
 use crate::scenario::{Class, Codec, PaddingOptimizer, Run, Scenario};
 use crate::standin::StandIn;
 
@@ -13,48 +15,47 @@ use crate::standin::StandIn;
 const SERVE_ALL_S: f64 = 15.0;
 /// The same where uplinks are short. It leaves half of the minute that promise 4 allows.
 const SERVE_ALL_SHORT_S: f64 = 30.0;
+/// Where updates are small, epochs are no shorter than this, since each costs the simulator as much as a long one.
+const EPOCH_S_MIN: f64 = 2.0;
 /// With so many peers online, and so many of them dialable, a roster has two groups or more.
 pub const SEVERAL_GROUPS: (usize, usize) = (48, 6);
 
 /// A scenario with no events, and no duration yet. Its first class can be dialled.
-pub fn draw(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
-    let sizes =
-        weighted(rng, &[(3, 1..2), (7, 2..3), (25, 3..6), (40, 6..17), (19, 17..49), (4, 49..101), (2, 101..201)]);
-    let size = rng.random_range(sizes);
-    of_size(seed, rng, size)
-}
-
-/// The same, in the mix that [`FIRST_STRAINED_SEED`](super::FIRST_STRAINED_SEED) describes.
-pub fn draw_strained(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
-    let (has_groups, is_short) = (rng.random_ratio(1, 3), rng.random_ratio(1, 3));
-    let sizes = match (has_groups, is_short) {
+pub fn draw(seed: u64, features: &BTreeSet<Feature>) -> Scenario {
+    let (has, rng) = (|feature| features.contains(&feature), &mut stream(seed, "swarm"));
+    let rng_of = |feature: Feature| has(feature).then(|| feature.stream(seed));
+    let sizes = match (has(Feature::SeveralGroups), has(Feature::ShortUplinks)) {
         (true, _) => weighted(rng, &[(16, 50..65), (3, 65..101), (1, 101..201)]),
         (false, true) => weighted(rng, &[(25, 4..7), (45, 7..17), (30, 17..48)]),
-        (false, false) => weighted(rng, &[(4, 1..2), (10, 2..3), (27, 3..6), (40, 6..17), (19, 17..48)]),
+        (false, false) => weighted(rng, &[(4, 1..2), (10, 2..3), (30, 3..6), (40, 6..17), (16, 17..48)]),
     };
     let size = rng.random_range(sizes);
-    let (least_online, least_dialable) = if has_groups { SEVERAL_GROUPS } else { (1, 1) };
-    let codec = if rng.random_ratio(1, 4) { lossy_codec(rng) } else { Codec::F32 };
-    loop {
+    let (least_online, least_dialable) = if has(Feature::SeveralGroups) { SEVERAL_GROUPS } else { (1, 1) };
+    let mut scenario = loop {
         let mut scenario = of_size(seed, rng, size);
-        scenario.run.codec = codec;
-        if is_short {
+        if let Some(rng) = &mut rng_of(Feature::ShortUplinks) {
             shorten_uplinks(&mut scenario, rng, least_dialable);
         }
         if online(&scenario, |_| true) >= least_online && online(&scenario, |class| class.reachable) >= least_dialable {
-            return scenario;
+            break scenario;
+        }
+    };
+    (scenario.overtaking, scenario.run.steward) = (has(Feature::Overtaking), has(Feature::Steward));
+    if let Some(rng) = &mut rng_of(Feature::Punching) {
+        for class in scenario.classes.iter_mut().filter(|class| !class.reachable) {
+            class.punch_share = weighted(rng, &[(12, 1.0), (3, 0.95), (2, 0.7), (1, 0.0)]);
         }
     }
-}
-
-/// The same for [`FIRST_PUNCHING_SEED`](super::FIRST_PUNCHING_SEED).
-pub fn draw_punching(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
-    let sizes = weighted(rng, &[(3, 4..7), (3, 7..17), (2, 17..48), (2, 50..101)]);
-    let size = rng.random_range(sizes);
-    let mut scenario = of_size(seed, rng, size);
-    shorten_uplinks(&mut scenario, rng, if size < SEVERAL_GROUPS.0 { 1 } else { SEVERAL_GROUPS.1 });
-    for class in scenario.classes.iter_mut().filter(|class| !class.reachable) {
-        class.punch_share = weighted(rng, &[(12, 1.0), (3, 0.95), (2, 0.7), (1, 0.0)]);
+    if let Some(rng) = &mut rng_of(Feature::Muon) {
+        step_at_owners(&mut scenario.run, rng);
+    }
+    if let Some(rng) = &mut rng_of(Feature::Codec) {
+        let (other, is_fitted) = (lossy_codec(rng), rng.random_ratio(3, 4));
+        scenario.run.codec = if has(Feature::Muon) && is_fitted { Codec::FITTED } else { other };
+    }
+    if has(Feature::ShortUplinks) {
+        let epoch_s = spreading_s(&scenario) / spread(&mut stream(seed, "haste"), 1.1..3.0);
+        scenario.run.target_samples = (samples_per_s(&scenario) * epoch_s.max(EPOCH_S_MIN)).ceil() as u64;
     }
     scenario
 }
@@ -95,7 +96,7 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
     scenario
 }
 
-/// Leaves only a few peers dialable, on thin uplinks, and has epochs computed faster than those can pass updates on.
+/// Leaves only a few peers dialable, on thin uplinks.
 fn shorten_uplinks(scenario: &mut Scenario, rng: &mut ChaCha8Rng, least_dialable: usize) {
     let size = scenario.enrol().len();
     let dialable = rng.random_range(least_dialable..=least_dialable.max(size / 5));
@@ -114,8 +115,6 @@ fn shorten_uplinks(scenario: &mut Scenario, rng: &mut ChaCha8Rng, least_dialable
     scenario.run.padding_mb = rounded(spread(rng, 4.0..12.0) * serve_all_s / 8.0 / size as f64);
     let up_mbit = Some((size as f64 * state_mbit(scenario) / serve_all_s).ceil());
     scenario.classes.insert(0, Class { name: "server".into(), count: dialable, spare: 0, up_mbit, ..first });
-    let epoch_s = spreading_s(scenario) / spread(rng, 1.1..3.0);
-    scenario.run.target_samples = (samples_per_s(scenario) * epoch_s).ceil() as u64;
 }
 
 /// How long all dialable uplinks together need to give one update to each peer that cannot be dialled.
@@ -140,11 +139,10 @@ pub fn lossy_codec(rng: &mut ChaCha8Rng) -> Codec {
     weighted(rng, &Codec::all().map(|codec| (weight(codec), codec)).collect::<Vec<_>>())
 }
 
-/// Gives a run Muon, mostly with the codec that is made for it. A third of such runs clip.
-pub fn step_at_owners(run: &mut Run, rng: &mut ChaCha8Rng) {
+/// Gives a run Muon. A third of such runs clip.
+fn step_at_owners(run: &mut Run, rng: &mut ChaCha8Rng) {
     run.padding_optimizer = PaddingOptimizer::Muon;
     run.padding_width = weighted(rng, &[(1, None), (1, Some(50)), (2, Some(128))]);
-    run.codec = weighted(rng, &[(3, Codec::FITTED), (1, run.codec)]);
     run.clip_norm = rng.random_ratio(1, 3).then_some(1.0);
 }
 

@@ -3,11 +3,18 @@
 use super::*;
 use crate::check::Limit;
 use crate::record::Entry;
-use crate::scenario::{Class, Codec, Deed, Event, Pick};
+use crate::scenario::{Class, Deed, Event, Pick};
+
+/// A case for tests to alter, which stays the same whatever the fuzzer draws.
+pub fn small_case() -> Case {
+    let mut case = Case::parse(include_str!("../../tests/cases/0.toml")).unwrap();
+    case.options.version = VERSION;
+    case
+}
 
 #[test]
 fn every_seed_draws_a_valid_scenario_of_at_most_200_peers_and_always_the_same() {
-    for seed in (0..1000).chain(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 1000) {
+    for seed in 0..2000 {
         let case = Case::draw(seed);
         assert_eq!(case.scenario.validate(), Ok(()), "seed {seed}");
         assert!((1..=200).contains(&case.scenario.enrol().len()), "seed {seed}");
@@ -17,7 +24,7 @@ fn every_seed_draws_a_valid_scenario_of_at_most_200_peers_and_always_the_same() 
 
 #[test]
 fn a_case_comes_back_whole_from_its_file() {
-    for case in (0..300).map(|nth| Case::draw(FIRST_AMENDED_SEED + nth)) {
+    for case in (0..300).map(Case::draw) {
         assert_eq!(format!("{:?}", Case::parse(&case.to_toml()).unwrap()), format!("{case:?}"));
     }
 }
@@ -25,7 +32,7 @@ fn a_case_comes_back_whole_from_its_file() {
 #[test]
 fn a_file_that_cannot_be_played_is_refused_with_the_reason() {
     let refusal = |spoil: fn(&mut Case)| {
-        let mut case = Case::draw(0);
+        let mut case = small_case();
         spoil(&mut case);
         Case::parse(&case.to_toml()).unwrap_err().to_string()
     };
@@ -36,25 +43,9 @@ fn a_file_that_cannot_be_played_is_refused_with_the_reason() {
 }
 
 #[test]
-fn a_third_of_the_strained_swarms_have_several_groups_and_a_third_compute_faster_than_updates_spread() {
-    let swarms: Vec<_> = (0..1000).map(|nth| Case::draw(FIRST_STRAINED_SEED + nth).scenario).collect();
-    let count = |kind: fn(&Scenario) -> bool| swarms.iter().filter(|&scenario| kind(scenario)).count();
-    let with_groups = count(|scenario| {
-        let (peers, dialable) = swarm::SEVERAL_GROUPS;
-        swarm::online(scenario, |_| true) >= peers && swarm::online(scenario, |class| class.reachable) >= dialable
-    });
-    let short = count(|scenario| {
-        swarm::spreading_s(scenario) > scenario.run.target_samples as f64 / swarm::samples_per_s(scenario)
-    });
-    let coded = count(|scenario| scenario.run.codec != Codec::F32);
-    assert!((300..380).contains(&with_groups) && (300..380).contains(&short), "{with_groups}, {short}");
-    assert!((210..290).contains(&coded), "{coded}");
-}
-
-#[test]
 fn a_thousand_seeds_aim_each_way_out_at_every_phase_with_every_pick() {
     let events: Vec<_> = (0..1000).flat_map(|seed| Case::draw(seed).scenario.events).collect();
-    for deed in [Deed::Quit, Deed::Kill, Deed::Wipe, Deed::Corrupt, Deed::Sleep, Deed::Partition] {
+    for deed in [Deed::Quit, Deed::Kill, Deed::Reboot, Deed::Wipe, Deed::Corrupt, Deed::Sleep, Deed::Partition] {
         for phase in storm::PHASES {
             assert!(events.iter().any(|event| event.deed == deed && event.during == Some(phase)), "{deed} {phase:?}");
         }
@@ -64,16 +55,22 @@ fn a_thousand_seeds_aim_each_way_out_at_every_phase_with_every_pick() {
     }
 }
 
+/// The two features that are left out choose another swarm.
 #[test]
-fn added_faults_leave_a_seed_its_own_and_are_over_before_the_calm() {
-    for seed in FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 200 {
-        let (plain, mut case) = (Case::draw(seed), Case::draw(seed));
-        Extra::ALL.into_iter().for_each(|extra| case.add(extra));
-        assert_eq!(case.scenario.validate(), Ok(()), "seed {seed}");
+fn a_feature_leaves_a_seed_its_other_faults_and_its_own_are_over_before_the_calm() {
+    let others = Feature::all().filter(|it| ![Feature::SeveralGroups, Feature::ShortUplinks].contains(it));
+    for (seed, feature) in others.flat_map(|feature| (0..100).map(move |seed| (seed, feature))) {
+        let mut features = Feature::drawn_by(seed);
+        features.remove(&feature);
+        let plain = Case::draw_with(seed, &features);
+        features.insert(feature);
+        let case = Case::draw_with(seed, &features);
+        assert_eq!(case.scenario.validate(), Ok(()), "seed {seed} with {feature}");
         let (before, calm) = (plain.options.calm.unwrap(), case.options.calm.unwrap());
-        let (own, added) = case.scenario.events.split_at(plain.scenario.events.len());
-        assert!(own.iter().zip(&plain.scenario.events).all(|(now, then)| now == then || then.at_s == before.from_s));
-        assert!(added.iter().all(|event| calm.last_strike_s + event.for_s.unwrap_or(0.0) < calm.from_s));
+        let is_kept = |event: &Event| case.scenario.events.contains(event) || event.at_s == before.from_s;
+        assert!(plain.scenario.events.iter().all(is_kept), "seed {seed} with {feature}");
+        assert!(plain.options.mischief.iter().all(|it| case.options.mischief.contains(it)));
+        assert!(case.scenario.events.iter().all(|event| calm.last_strike_s + event.for_s.unwrap_or(0.0) < calm.from_s));
     }
 }
 
@@ -88,7 +85,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_swarm_that_stays_cut_up_fails() {
-    let mut case = Case::draw(0);
+    let mut case = small_case();
     let (everybody, islands) = (Some(1.0), Some(2));
     case.scenario.classes = vec![Class::new("open", 4, 4.0)];
     case.scenario.run.target_samples = 64;
@@ -99,7 +96,7 @@ fn a_swarm_that_stays_cut_up_fails() {
 
 #[test]
 fn a_swarm_that_closes_no_more_epochs_fails() {
-    let mut case = Case::draw(0);
+    let mut case = small_case();
     case.scenario.classes = vec![Class::new("open", 4, 4.0)];
     case.scenario.run.target_samples = 64;
     case.scenario.events = vec![Event { share: Some(1.0), ..Event::new(5.0, Deed::Poison) }];
@@ -110,7 +107,7 @@ fn a_swarm_that_closes_no_more_epochs_fails() {
 
 /// Six peers to whom nothing happens but this, and when their calm begins.
 fn undisturbed(interventions: Vec<(f64, sim::Intervention)>) -> (Played, f64) {
-    let (mut case, from_s) = (Case::draw(0), 70.0);
+    let (mut case, from_s) = (small_case(), 70.0);
     (case.scenario.classes, case.scenario.events) = (vec![Class::new("open", 6, 4.0)], Vec::new());
     (case.scenario.run.target_samples, case.scenario.run.checkpoint_every) = (64, 2);
     case.scenario.duration_s = 200.0;

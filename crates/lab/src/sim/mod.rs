@@ -64,7 +64,8 @@ pub struct Options {
     // Turn it on after changing a message. The fuzzer draws it for three in ten small swarms. It has no journal entry.
     pub encodes: bool,
     /// Whether peers keep only one state in memory even if it is small, as they do if it is large.
-    // Off by default. `--one-state` in crates/cli/src/lab/fuzz.rs says why, and when to turn it on.
+    // Tests a large model's code at a small size. Off because a small model's peers keep both states. The fuzzer draws it
+    // for half of its seeds. See journal/one-state.md.
     pub one_state: bool,
     /// How long the director takes to notice what a peer does, and so how far into a `during` its events strike.
     pub notice_lag: Duration,
@@ -119,6 +120,8 @@ pub struct Played {
     pub limit: Option<Limit>,
     /// How many amendments the organiser has signed.
     pub amendments: usize,
+    /// How many connections were opened by punching.
+    pub holes: u64,
 }
 
 /// Plays a valid scenario to its end, or to the first panic or breach.

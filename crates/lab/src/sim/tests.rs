@@ -6,10 +6,10 @@ use swarmstep_tensor::{Format, Hash};
 use super::symbol::{self, Lineage, Makeup};
 use super::trainer::Trainer;
 use super::*;
-use crate::fuzz::Case;
+use crate::fuzz::tests::small_case;
 
 fn charter() -> Charter {
-    let mut scenario = Case::draw(0).scenario;
+    let mut scenario = small_case().scenario;
     scenario.run.padding_mb = 1.0;
     world::charter(&scenario, swarmstep_protocol::PeerKey([0; 32])).0
 }

@@ -188,6 +188,7 @@ impl<'a> World<'a> {
         }));
         Played {
             amendments: self.organiser.amender.signed.list().len(),
+            holes: self.net.holes,
             lines,
             report,
             halt,

@@ -3,14 +3,15 @@
 mod extra;
 mod night;
 
-pub use extra::Extra;
+use std::collections::BTreeSet;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{FIRST_STRAINED_SEED, rounded, spread, swarm, weighted};
+use super::{Feature, rounded, spread, stream, swarm, weighted};
 use crate::scenario::{Activity, Deed, Event, Pick, Scenario};
-use crate::sim::{Calm, Intervention, Mischief, Trick};
+use crate::sim::{Calm, Intervention, Mischief, Options, Trick};
 
 /// Beyond a few epochs' time, how long a swarm may take to get going again.
 const PATIENCE_S: f64 = 180.0;
@@ -25,13 +26,6 @@ pub const PHASES: [Activity; 10] = {
     use Activity::*;
     [Matching, Averaging, Applying, Serving, CatchingUp, Checkpointing, Contributing, Reducing, Proposing, Voting]
 };
-
-/// What a storm has beside the scenario's events.
-pub struct Storm {
-    pub mischief: Vec<Mischief>,
-    pub interventions: Vec<(f64, Intervention)>,
-    pub calm: Calm,
-}
 
 /// What becomes of the peers that the invitation names, which decides what else a storm may do.
 #[derive(Clone, Copy, PartialEq)]
@@ -57,8 +51,10 @@ struct Drawing<'a> {
     interventions: Vec<(f64, Intervention)>,
 }
 
-/// Gives a scenario its churn, its events and its duration.
-pub fn draw(scenario: &mut Scenario, rng: &mut ChaCha8Rng) -> Storm {
+/// Gives a scenario its churn, its events and its duration. The options have the faults that it cannot name.
+pub fn draw(scenario: &mut Scenario, features: &BTreeSet<Feature>) -> Options {
+    let seed = scenario.seed;
+    let [rng, tricks_rng, night_rng] = &mut ["storm", "tricks", "night"].map(|purpose| stream(seed, purpose));
     let enrolled = scenario.enrol();
     let named = enrolled.iter().filter(|peer| peer.bootstrap).count();
     let dialable = enrolled.iter().filter(|peer| peer.reachable && peer.online_at_start).count();
@@ -95,12 +91,12 @@ pub fn draw(scenario: &mut Scenario, rng: &mut ChaCha8Rng) -> Storm {
     for _ in 0..weighted(drawing.rng, &[(2, 1), (3, 2), (3, 3), (2, 5), (1, 8)]) {
         drawing.fault();
     }
+    drawing.rng = tricks_rng;
     let tricks = weighted(drawing.rng, &[(5, 0), (3, 1), (1, 3)]);
-    let mischief: Vec<_> = (0..tricks).map(|_| drawing.mischief(enrolled.len())).collect();
-    if scenario.seed >= FIRST_STRAINED_SEED {
-        drawing.night();
-    }
-    let calm = drawing.calm(&mischief);
+    let mut mischief: Vec<_> = (0..tricks).map(|_| drawing.mischief(enrolled.len())).collect();
+    drawing.rng = night_rng;
+    drawing.night();
+    let mut calm = drawing.calm(&mischief);
 
     // If many are gone, the slowest may be all that is left of a tenth of the swarm.
     let slowest = scenario.classes.iter().map(|class| class.samples_per_s).fold(f64::MAX, f64::min);
@@ -110,18 +106,30 @@ pub fn draw(scenario: &mut Scenario, rng: &mut ChaCha8Rng) -> Storm {
     let Drawing { events, interventions, .. } = drawing;
     scenario.events = events;
     scenario.duration_s = (calm.from_s + PATIENCE_S + PATIENCE_EPOCHS * epoch_s).ceil();
-    Storm { mischief, interventions, calm }
+
+    mischief.extend(slow_disks(enrolled.len(), calm, &mut stream(seed, "slow disks")));
+    scenario.events.extend(handovers(enrolled.len(), calm, &mut stream(seed, "handovers")));
+    if features.contains(&Feature::WrongSteps) {
+        mischief.push(wrong_steps(enrolled.len(), calm, &mut Feature::WrongSteps.stream(seed)));
+    }
+    features.iter().for_each(|feature| extra::add(scenario, &mut calm, *feature, founders));
+    for kill in scenario.events.iter_mut().filter(|event| event.deed == Deed::Kill) {
+        if stream(seed, &format!("reboot at {}", kill.at_s)).random() {
+            kill.deed = Deed::Reboot;
+        }
+    }
+    Options { mischief, interventions, calm: Some(calm), ..Options::default() }
 }
 
 /// In one storm of four, some or all disks are slow for as long as it strikes.
-pub fn slow_disks(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Option<Mischief> {
+fn slow_disks(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Option<Mischief> {
     let share = weighted(rng, &[(6, None), (1, Some(0.4)), (1, Some(1.0))])?;
     let machines = (0..enrolled).filter(|_| rng.random_bool(share)).collect();
     Some(Mischief { trick: Trick::SlowDisk, machines, during_s: 0.0..calm.last_strike_s })
 }
 
 /// Up to a quarter of the machines take wrong steps for a while.
-pub fn wrong_steps(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Mischief {
+fn wrong_steps(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Mischief {
     let count = rng.random_range(1..=enrolled.div_ceil(4)).min(enrolled / 4);
     let machines = rand::seq::index::sample(rng, enrolled, count).into_vec();
     let from_s = rounded(rng.random_range(0.0..calm.last_strike_s - HINDRANCE_S_MAX));
@@ -130,7 +138,7 @@ pub fn wrong_steps(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Mischie
 
 /// In half of the swarms with several groups, deciders keep dying as they propose. Only there can a successor name
 /// another set than the one that the owners have summed.
-pub fn handovers(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Option<Event> {
+fn handovers(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Option<Event> {
     (enrolled >= SEVERAL_GROUPS_PEERS && rng.random_bool(0.5)).then(|| Event {
         count: Some(1),
         pick: Pick::Decider,

@@ -252,6 +252,7 @@ impl Network {
             self.adapter(machine).write(now, own, letter);
         }
         self.hosts[machine].events.extend(is_punched.then_some(Event::Punched(from)));
+        self.holes += u64::from(is_punched && dialled);
         if dialled {
             if self.sockets(machine).dials[&address].greets && !is_punched {
                 self.hosts[machine].events.push_back(Event::Met(Contact { id: from, address: Some(address) }));

@@ -51,6 +51,8 @@ pub struct Network {
     unsent_bytes_max: u64,
     /// For each Kademlia query, the machines that sent and served it, since the caller last looked.
     pub queried: Vec<usize>,
+    /// How many connections have been opened by punching.
+    pub holes: u64,
 }
 
 impl Network {
@@ -63,6 +65,7 @@ impl Network {
             records: Default::default(),
             unsent_bytes_max: 2 * state_bytes + QUEUE_SLACK_BYTES,
             queried: Vec::new(),
+            holes: 0,
         }
     }
 

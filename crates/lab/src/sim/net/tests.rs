@@ -3,7 +3,7 @@
 use swarmstep_protocol::Message;
 
 use super::*;
-use crate::fuzz::Case;
+use crate::fuzz::tests::small_case;
 use crate::scenario::{Class, Scenario};
 
 /// Machines 25 ms from the middle, so a round trip takes 0.1 s. The last cannot be dialled.
@@ -20,7 +20,7 @@ impl Bench {
     fn new(dialable: usize) -> Self {
         let class = |name, count, reachable| Class { reachable, latency_ms: 25.0, ..Class::new(name, count, 1.0) };
         let classes = vec![class("open", dialable, true), class("nat", 1, false)];
-        let mut enrolled = Scenario { classes, ..Case::draw(0).scenario }.enrol();
+        let mut enrolled = Scenario { classes, ..small_case().scenario }.enrol();
         enrolled.iter_mut().for_each(|peer| peer.bootstrap = peer.index == 0);
         let keys: Vec<_> = (0..=dialable).map(|machine| id(machine, 0).key).collect();
         let mut bench = Self { net: Network::new(&enrolled, &keys, 0), now: Duration::ZERO };

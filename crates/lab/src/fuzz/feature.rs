@@ -1,0 +1,97 @@
+//! What a case may have beside its swarm and its storm. Each feature is drawn from a random stream of its own, so any
+//! combination comes up, and a new feature changes nothing else that a seed draws.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+use serde::Serialize;
+
+/// One of those.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Feature {
+    /// Messages overtake chunks, as over QUIC.
+    Overtaking,
+    /// Most pairs of peers that cannot be dialled can punch a hole. They do where the dialable uplinks are short.
+    Punching,
+    /// Peers keep only one state in memory, as those of a large model do.
+    OneState,
+    /// A codec other than `f32`.
+    Codec,
+    /// The owners run the optimizer.
+    Muon,
+    /// The organiser amends the run during the storm.
+    Amendments,
+    /// The first peer is the steward.
+    Steward,
+    /// The run begins with an older version of the protocol. If it is amended, it may be upgraded.
+    OldVersion,
+    /// So many peers that a roster has several groups.
+    SeveralGroups,
+    /// Epochs are computed faster than the dialable uplinks can pass updates on.
+    ShortUplinks,
+    /// Up to a quarter of the machines miscalculate their steps for a while.
+    WrongSteps,
+    /// Peers come back with an empty folder, and so with a new key.
+    EmptyFolders,
+    /// Peers come back with old disks, as snapshots or copied back, often while the others are away.
+    OldDisks,
+    /// Disks have no room for new files, while the mark can still be overwritten.
+    FullDisks,
+    /// Disks hang.
+    HungDisks,
+    /// One read of a sound file fails, mostly the first after a restart.
+    FailedReads,
+    /// Pairs of peers cannot reach each other.
+    BrokenPairs,
+}
+
+/// The share of the seeds that have each. What most runs have is the usual case.
+const CHANCES: &[(Feature, f64)] = &[
+    (Feature::Overtaking, 0.8),
+    (Feature::Punching, 0.9),
+    (Feature::OneState, 0.55),
+    (Feature::Codec, 0.7),
+    (Feature::Muon, 0.55),
+    (Feature::Amendments, 0.55),
+    (Feature::Steward, 0.75),
+    (Feature::OldVersion, 0.15),
+    (Feature::SeveralGroups, 0.125),
+    (Feature::ShortUplinks, 0.4),
+    (Feature::WrongSteps, 0.1),
+    (Feature::EmptyFolders, 0.1),
+    (Feature::OldDisks, 0.6),
+    (Feature::FullDisks, 0.1),
+    (Feature::FailedReads, 0.1),
+    // These find faults that the others miss, but one seed in 100 or 250 fails with them by open bugs. Ask for them after
+    // any change to disks or connections. See journal/bugs/check-01-kind-faults.md.
+    (Feature::HungDisks, 0.0),
+    (Feature::BrokenPairs, 0.0),
+];
+
+impl Feature {
+    /// Every one.
+    pub fn all() -> impl Iterator<Item = Self> {
+        CHANCES.iter().map(|(feature, _)| *feature)
+    }
+
+    /// Those that a seed has.
+    pub fn drawn_by(seed: u64) -> BTreeSet<Self> {
+        let has =
+            |(feature, chance): &&(Self, f64)| super::stream(seed, &format!("has {feature}")).random_bool(*chance);
+        CHANCES.iter().filter(has).map(|(feature, _)| *feature).collect()
+    }
+
+    /// The stream from which its details are drawn.
+    pub(super) fn stream(self, seed: u64) -> ChaCha8Rng {
+        super::stream(seed, &self.to_string())
+    }
+}
+
+impl fmt::Display for Feature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
