@@ -159,6 +159,7 @@ fn replacements_among_thin_uplinks(seed: u64) -> [Vec<f64>; 6] {
         let text = format!(
             "seed = {seed}
             duration_s = 150
+            overtaking = false
             run = {{ target_samples = 800, padding_mb = 40, checkpoint_every = 2 }}
             class = [{classes}]
             event = [{{ at_s = 60, do = 'sleep', class = '{sleeper}', for_s = 3000 }}]"
@@ -197,6 +198,7 @@ fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
         let text = format!(
             "seed = {seed}
             duration_s = {duration_s}
+            overtaking = false
             run = {{ target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 1 }}
             class = [{{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 }},
                      {{ name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }}]"

@@ -14,6 +14,7 @@ fn play_seed(seed: u64, event: &str) -> Played {
         r#"
         seed = {seed}
         duration_s = 120
+        overtaking = false # so that messages wait behind chunks
         run = {{ target_samples = 2048, padding_mb = 20, checkpoint_every = 10, staleness = 1 }}
         class = [
             {{ name = "strong", count = 10, samples_per_s = 3.0, up_mbit = 200, down_mbit = 400, latency_ms = 10 }},

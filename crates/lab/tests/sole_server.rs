@@ -13,6 +13,7 @@ fn play_with(padding_mb: f64, seed: u64, event: &str, mischief: Vec<Mischief>) -
         r#"
         seed = {seed}
         duration_s = 400
+        overtaking = false # so that messages wait behind chunks
         run = {{ target_samples = 40, padding_mb = {padding_mb}, checkpoint_every = 10, staleness = 1 }}
         class = [
             {{ name = "server", count = 1, samples_per_s = 6.0, up_mbit = 35, down_mbit = 300, latency_ms = 25 }},
