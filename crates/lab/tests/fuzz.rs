@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use swarmstep_lab::fuzz::{self, Case};
+use swarmstep_lab::fuzz::{self, Case, Feature};
 use swarmstep_lab::scenario::{Codec, Deed, PaddingOptimizer};
 use swarmstep_lab::sim::Intervention;
 use swarmstep_protocol::{OLDEST_VERSION, VERSION};
@@ -13,18 +13,13 @@ const SEEDS: Range<u64> = 0..800;
 
 #[test]
 fn eight_hundred_storms_break_no_promise_and_every_swarm_recovers() {
-    let (failures, punched) = (Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let failures = Mutex::new(Vec::new());
     fuzz::for_each_seed(SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(16), |seed| {
-        let case = Case::draw(seed);
-        let (played, failure) = case.play();
+        let failure = Case::draw(seed).play().1;
         failures.lock().unwrap().extend(failure.map(|it| format!("swarmstep lab fuzz --seeds {seed}: {it}")));
-        punched.lock().unwrap().extend((played.holes > 0).then(|| features(&case)));
     });
-    let (failures, punched) = (failures.into_inner().unwrap(), punched.into_inner().unwrap());
+    let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    // Peers punch only where that helps, so no case shows that they will.
-    assert!(punched.contains(&[true; FEATURES]), "no holes were punched in a storm that has everything");
-    assert_eq!(combinations(&punched, &[0, 2, 3, 4]), 16, "holes were not punched in every kind of run");
 }
 
 const FEATURES: usize = 7;
@@ -66,6 +61,19 @@ fn those_storms_mostly_have_what_ships_and_have_any_five_features_in_every_combi
     assert!(has_enough(20, |case| case.options.version == OLDEST_VERSION));
     assert!(has_enough(150, |case| !case.scenario.run.steward));
     assert!(has_enough(80, |case| case.scenario.enrol().len() >= 50));
+}
+
+/// Peers punch only where that helps, so a case must be played to show that they do.
+#[test]
+fn in_those_storms_holes_are_punched_with_and_without_one_state_a_codec_and_muon() {
+    let is_short = |seed: &u64| Feature::drawn_by(*seed).contains(&Feature::ShortUplinks);
+    let mut cases = Vec::from_iter(SEEDS.filter(is_short).map(Case::draw));
+    cases.sort_by_key(|case| case.scenario.enrol().len());
+    for set in 0..8 {
+        let wanted = [true, true, set & 1 > 0, set & 2 > 0, set & 4 > 0];
+        let mut alike = cases.iter().filter(|case| features(case).starts_with(&wanted));
+        assert!(alike.any(|case| case.play().0.holes > 0), "{wanted:?}");
+    }
 }
 
 /// `only_way_in.rs` aims at their causes, which any change to the protocol may take these seeds past.
