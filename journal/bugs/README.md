@@ -231,6 +231,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 725](wrong-725-saved-below-a-rollbacks-target.md) | `saved` fell below the checkpoint that a rollback went to | fixed |
 | [WRONG 704](wrong-704-all-ranks-count-in-other-spellings.md) | all ranks' count still weighed on each, unless the factor came last | **narrowed** |
 | [WRONG 705](wrong-705-short-steps-loss-too-high.md) | a short step's loss was scaled up though it was the mean | fixed |
+| [WRONG 1140](wrong-1140-quorum-goes-back-for-one-peer.md) | a quorum gave up an anchored epoch for one peer's round on the seal before | fixed |
 | [WRONG 742](wrong-742-part-delivers-an-unpasted-amendment.md) | naming a part of an amendment that was never pasted delivers all of it | fixed |
 
 ## Security holes
@@ -370,6 +371,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 646](hang-646-rank-hangs-as-python-ends.md) | after SIGTERM to `torchrun`, rank 0 often never exited | fixed |
 | [HANG 670](hang-670-fitful-trainers-skip-epochs.md) | trainers of an uneven pace stalled for 40 s, and the epoch was skipped | fixed |
 | [HANG 726](hang-726-journals-base-is-forgotten.md) | a journal no longer counted after sixteen view changes | fixed |
+| [HANG 1142](hang-1142-voters-split-between-hidden-leaders.md) | with the only server's disk full, the voters could not agree on a leader | fixed |
 | [HANG 740](hang-740-cut-answer-wastes-a-signature.md) | a terminal cuts `sign`'s answer short, and the signature is wasted | fixed |
 | [HANG 743](hang-743-newest-export-with-one-dialable-voter.md) | `export --newest` fails in a quick run with one dialable voter | fixed |
 
@@ -443,6 +445,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 703](late-703-factor-equals-the-ranks.md) | a loss was refused if a factor in it equalled the number of ranks | fixed |
 | [LATE 706](late-706-look-taken-for-clipping.md) | a look at one layer's gradient was taken for clipping | fixed |
 | [HANG 880](hang-880-rank-ends-in-a-pause.md) | a paused job hangs after SIGTERM to rank 1 | **open** |
+| [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |
 | [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |
 
@@ -461,5 +464,6 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md) | the checker passed backed updates that restarted voters lost in no blackout | fixed |
 | [CHECK 10](check-10-silent-client-called-unbacked.md) | the check from outside called a peer unbacked whose client had not looked for 3 s | fixed |
 | [CHECK 100](check-100-false-alarms.md) | the lab's checker blames sound peers, or ends a run with a fork open | fixed |
+| [CHECK 1143](check-1143-first-answer-crosses-a-forgotten-epoch.md) | the checker blamed a first answer that crossed the news of a forgotten epoch | fixed |
 | [CHECK 572](check-572-loosened-tests.md) | fault tests were loosened after they had failed | **narrowed** |
 | [CHECK 674](check-674-killed-labs-port.md) | a lab took the port on which a killed lab's peer still listened | fixed |
