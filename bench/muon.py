@@ -5,7 +5,7 @@ from collections.abc import Callable
 import torch
 from torch import Tensor, nn
 
-MOMENTUM, NESTEROV, BETA1, BETA2, EPSILON = 0.95, 0.9, 0.9, 0.95, 1e-10
+MOMENTUM, NESTEROV, BETA1, BETA2, EPSILON = 0.95, 0.95, 0.9, 0.95, 1e-10
 EMBEDDING_RATE_SCALE, HEAD_WIDTH, VECTOR_RATE_SCALE, WEIGHT_DECAY, KEEP = 3.3, 43, 0.1, 0.01, 0.99
 
 
@@ -55,7 +55,7 @@ class Owner:
 
 
 def owners(model: nn.Module) -> list[Owner]:
-    """One for each parameter of a transformer. It goes by the modules' types, where `init` has only their names."""
+    """One for each parameter of a transformer. It goes by the modules' types."""
     modules = dict(model.named_modules())
     head = [module for module in modules.values() if isinstance(module, nn.Linear)][-1]
 

@@ -44,7 +44,7 @@ def test_linked_folders_are_read_once_and_a_broken_link_is_refused(tmp_path):
 
 def test_a_data_sets_readme_is_not_taken_for_its_text(tmp_path):
     with pytest.raises(JobError, match=r"but for README\.md"):
-        sharded(tmp_path, {"README.md": b"About the data", "data/train.parquet": b"PAR1"})
+        sharded(tmp_path, {"README.md": b"About the data", "data/train.tfrecord": b"records"})
 
 
 def test_a_named_encoding_leaves_utf8_files_as_they_are(tmp_path):

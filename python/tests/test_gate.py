@@ -66,7 +66,7 @@ def test_the_reference_leaves_as_much_noise_as_the_rust_factors_do():
     [
         ("adamw", "up", "", 1e-4),
         ("table", "head", "optimizer=muon beta1=.9 beta2=.95 table_lookahead=3", 1e-4),
-        ("matrix", "up", "optimizer=muon momentum=.95 lookahead=3", 0.04),  # Here Newton-Schulz is in bf16.
+        ("matrix", "up", "optimizer=muon momentum=.95 nesterov=.95 lookahead=3", 0.04),  # Newton-Schulz is in bf16.
     ],
 )
 def test_the_optimizers_step_as_the_rust_defaults_do(rule, name, settings, tolerance):

@@ -2,14 +2,17 @@
 
 import json
 import math
+import os
+import warnings
+from unittest import mock
 
 import pytest
 import swarmstep
 import torch
 from safetensors.torch import load_file, save_file
 from swarmstep import _core
-from swarmstep.jobs import description, models, prepare, shard
-from test_train import CONFIG, MODEL_JOB, RUN, TEXT, prepared
+from swarmstep.jobs import description, machine, models, prepare, shard, train
+from test_train import CONFIG, MODEL_JOB, ON_LOOPBACK, RUN, TEXT, prepared
 from transformers import GPT2Tokenizer
 
 SIZES = {"vocab_size": 128, "hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1}
@@ -204,3 +207,50 @@ def test_weights_that_are_quantized_or_have_a_tensor_to_spare_are_refused(office
     save_file(tensors, folder / "odd", {"format": "pt"})
     assert init_from(office, folder, "odd", LLAMA) != 0
     assert words in capfd.readouterr().err
+
+
+MIXTURES = {
+    "mixtral": {"num_local_experts": 4, "router_aux_loss_coef": 1000.0, "output_router_logits": False},
+    "qwen3_moe": {"num_experts": 4, "moe_intermediate_size": 16, "router_aux_loss_coef": 1000.0},
+    "jetmoe": {"kv_channels": 8, "num_attention_heads": 4, "aux_loss_coef": 1000.0},
+}
+
+
+@pytest.mark.parametrize("kind", MIXTURES)
+def test_a_mixtures_balancing_loss_reaches_its_routers_but_not_its_held_out_loss(folder, kind):
+    model = models.build(signed(folder, SIZES | {"model_type": kind, "num_experts_per_tok": 2} | MIXTURES[kind]))
+    machine.loss_of(model, rows := torch.randint(128, (2, 16))).backward()
+    routers = [it for name, it in model.named_parameters() if ".gate." in name or ".router." in name]
+    assert routers and all(it.grad.norm() > 1 for it in routers)
+    assert machine.next_token_loss(model, rows).item() == pytest.approx(math.log(128), rel=0.05)
+
+
+@pytest.mark.parametrize(
+    ("config", "words"),
+    [
+        (LLAMA | {"z_loss_coef": 0.1}, "`z_loss_coef` is left out"),
+        (SIZES | {"model_type": "qwen3_moe", "mlp_only_layers": [0]}, "`router_aux_loss_coef` is left out"),
+        (SIZES | {"model_type": "mixtral", "router_aux_loss_coef": 0.0}, "no balancing loss"),
+        (LLAMA | {"num_nextn_predict_layers": 1}, "`num_nextn_predict_layers` is left out"),
+    ],
+)
+def test_a_term_that_the_model_does_not_compute_is_named_and_left_out(folder, capsys, config, words):
+    model = models.build(signed(folder, config))
+    assert words in capsys.readouterr().err and not getattr(model.config, "output_router_logits", False)
+
+
+def test_tensors_that_text_does_not_reach_are_named_and_stay_as_they_are(office, folder, capfd):
+    (folder / "config.json").write_text(json.dumps(CONFIG | {"add_cross_attention": True}))
+    (folder / "run.toml").write_text(RUN + MODEL_JOB)
+    assert _core.command(["swarmstep", "init", f"{folder}/run.toml", f"--dir={office.dir}"]) == 0
+    assert "no gradient to transformer.h.*.crossattention, transformer.h.*.ln_cross_attn." in capfd.readouterr().err
+    with mock.patch.dict(os.environ), warnings.catch_warnings():
+        warnings.filterwarnings("error", ".* is frozen in the run")
+        train.main([f"--dir={office.first_folder}", "--yes", "--max-monthly=none", "--until-epoch=2", *ON_LOOPBACK])
+    run = office.first().run
+    assert all("cross" in it.name for it in run.fixed) and not any("cross" in it.name for it in run.tensors)
+
+
+def test_layers_that_are_dropped_at_random_are_trained(folder):
+    config = SIZES | {"model_type": "opt", "ffn_dim": 32, "num_hidden_layers": 8, "layerdrop": 0.5}
+    assert answer(folder, config)["tensors"]["unreached"] == []

@@ -9,8 +9,8 @@ use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::trust::Place;
-use swarmstep_organiser::{Founded, init};
-use swarmstep_tensor::{Codec, Model, Optimizer, Tensor};
+use swarmstep_organiser::{ADAMW_FINE_TUNING_RATE, Founded, init};
+use swarmstep_tensor::{Codec, Model, Muon, Optimizer, Tensor};
 
 use crate::Failure;
 
@@ -34,7 +34,7 @@ impl Command {
         let founded = init(&self.file, &self.dir, &self.peers, || rendezvous::is_wanted(&self.peers))?;
         let mut out = io::stdout().lock();
         describe(&mut out, &founded)?;
-        costs::describe(&mut out, &founded.charter, &founded.volunteers)?;
+        costs::describe(&mut out, &founded.charter, &founded.volunteers, founded.is_fine_tuning)?;
         advise(&mut out, &founded, &self.dir, self.peers.first())?;
         Ok(ExitCode::SUCCESS)
     }
@@ -59,12 +59,15 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
         writeln!(out, "  tied      {alias} is {name}")?;
     }
     if model.steps_at_owners() {
-        describe_rules(out, model)?;
+        describe_rules(out, model, founded.guessed_roles)?;
     }
     if charter.clauses.job.is_some() {
         writeln!(out, "  job       signed with the run, so volunteers only type `swarmstep train INVITATION`")?;
     }
     writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
+    if founded.is_fine_tuning {
+        describe_fine_tuning(out, model, schedule_reached.is_some())?;
+    }
     writeln!(out, "  warm-up   {} epochs", model.schedule().warmup_steps)?;
     let skipped = model.steps_before().schedule;
     let first_epoch = charter.clauses.first_epoch.0;
@@ -126,19 +129,49 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     Ok(())
 }
 
-/// Muon's tensors were picked by their names, so the organiser must be able to check the choice.
-fn describe_rules(out: &mut impl Write, model: &Model) -> io::Result<()> {
+fn describe_fine_tuning(out: &mut impl Write, model: &Model, is_export: bool) -> io::Result<()> {
+    let rate = model.schedule().peak_rate;
+    writeln!(out, "  weights   are trained already, and go on at lr {rate}")?;
+    let suited = match model.groups()[0].optimizer {
+        _ if model.steps_at_owners() => Muon::FINE_TUNING_RATE,
+        // An export may be of a run from scratch that is only half done.
+        Optimizer::AdamW(_) | Optimizer::Lookahead(_) if !is_export => ADAMW_FINE_TUNING_RATE,
+        _ => return Ok(()),
+    };
+    // An adapter is new, and bears higher rates.
+    if rate > 5.0 * suited && model.trained_values() > model.fixed_values() {
+        writeln!(
+            out,
+            "            that is a rate for training from scratch, and can undo what they know: try {suited}"
+        )?;
+    }
+    Ok(())
+}
+
+/// The organiser must be able to check which tensors are Muon's.
+fn describe_rules(out: &mut impl Write, model: &Model, guessed: usize) -> io::Result<()> {
     for (index, group) in model.groups().iter().enumerate() {
         let tensors = Vec::from_iter(model.trained().iter().filter(|tensor| tensor.group == index));
         let Some(largest) = tensors.iter().rev().max_by_key(|tensor| tensor.parameters()) else { continue };
+        let matrices = |muon: Muon| if muon.transposed { "transposed matrices" } else { "matrices" };
         let (rule, kind) = match group.optimizer {
-            Optimizer::Muon(muon) => ("muon", if muon.transposed { "transposed matrices" } else { "matrices" }),
-            _ => ("adam", "tensors"),
+            Optimizer::Muon(muon) => ("muon", matrices(muon).into()),
+            Optimizer::StackedMuon(muon, [rows, width]) => {
+                ("muon", format!("stacks of {rows} x {width} {}", matrices(muon)))
+            }
+            _ => ("adam", "tensors".into()),
         };
         let (count, rate) = (tensors.len(), (model.schedule().peak_rate * group.rate_scale) as f32);
         writeln!(out, "  {rule}      {count} {kind} at lr {rate}; the largest is {:?}", largest.name)?;
     }
-    writeln!(out, "            embeddings and heads need Adam (`rule = \"adam\"` in a [[group]] gives it)")
+    if guessed > 0 {
+        writeln!(
+            out,
+            "            {guessed} of these rules are guessed from names and shapes, so check them. A file from"
+        )?;
+        writeln!(out, "            save_weights has them from the model, and `rule` in a [[group]] overrules both")?;
+    }
+    Ok(())
 }
 
 fn advise(out: &mut impl Write, founded: &Founded, dir: &Path, first: Option<&Place>) -> io::Result<()> {

@@ -18,6 +18,9 @@ const LADDER: [Codec; 4] = [
 /// An epoch that is this short already would gain too little from the ladder's next rung.
 const SHORT_EPOCH: Duration = Duration::from_secs(10);
 
+/// See journal/rates-for-trained-weights.md.
+pub const ADAMW_FINE_TUNING_RATE: f64 = 1e-4;
+
 /// A swarm may be this many times as fast as its estimate.
 const PACE_SLACK: f64 = 1.25;
 /// With fewer checkpoints a run would be saved too seldom, and its updates would be most of what is written anyway.

@@ -1,5 +1,6 @@
 //! Writes a verified state as a file that PyTorch loads.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
@@ -9,9 +10,10 @@ use swarmstep_node::visit::Fetched;
 use swarmstep_protocol::Epoch;
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::weights::{
-    self, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, SCHEDULE_STEPS_KEY, SETTINGS_KEY, STEPS_KEY, Slots,
+    self, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, ROLES_KEY, SCHEDULE_STEPS_KEY, SETTINGS_KEY,
+    STEPS_KEY, Slots,
 };
-use swarmstep_tensor::{Chunk, Hash, Model};
+use swarmstep_tensor::{Chunk, Hash, Model, Role};
 use tempfile::NamedTempFile;
 
 use crate::in_force::InForce;
@@ -115,6 +117,10 @@ impl Destination {
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }
+        // An older run's roles were guessed, and a new run guesses better.
+        if charter.model.steps_at_owners() && charter.original().speaks_3003() {
+            metadata.insert(ROLES_KEY.into(), serde_json::json!(roles(&charter.model)).to_string());
+        }
         self.write_state(&charter.model, state, slots, metadata)
     }
 
@@ -146,6 +152,11 @@ impl Destination {
     fn error(&self, cause: checkpoint::Error) -> ExportError {
         ExportError { path: self.path.clone(), cause }
     }
+}
+
+/// So that a run which goes on from the file steps each tensor as this one did.
+fn roles(model: &Model) -> BTreeMap<&String, Role> {
+    model.trained().iter().filter_map(|it| Some((&it.name, Role::shown_by(model.groups()[it.group], it)?))).collect()
 }
 
 /// How much of a state a file has: 0 for an adapter, 1 for all the weights, and 2 with the optimizer's state.

@@ -45,6 +45,11 @@ impl InForce {
         }
     }
 
+    /// The schedule's peak rate.
+    pub fn rate(&self) -> Option<f64> {
+        self.keys.get("lr")?.as_f64()
+    }
+
     /// What a run with this charter would do differently, in words.
     pub fn differences(&self, charter: &Charter) -> Vec<String> {
         let (ours, model) = (keys(Settings::of(charter)), &charter.model);

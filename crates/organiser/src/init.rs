@@ -27,6 +27,10 @@ pub struct Founded {
     pub differences: Vec<String>,
     /// See [`Recipe::fixed_by_weights`].
     pub fixed_by_weights: Vec<String>,
+    /// See [`Recipe::is_fine_tuning`].
+    pub is_fine_tuning: bool,
+    /// See [`Recipe::guessed_roles`].
+    pub guessed_roles: usize,
     /// See [`Recipe::volunteers`].
     pub volunteers: Volunteers,
     /// The organiser's secret key. No peer needs it.
@@ -82,6 +86,8 @@ pub fn init(
         schedule_reached,
         differences,
         fixed_by_weights,
+        is_fine_tuning,
+        guessed_roles,
         volunteers,
     } = Recipe::load(recipe, seed)?;
     let begun = was_interrupted.then(|| Office::open(folder)).transpose()?;
@@ -109,6 +115,8 @@ pub fn init(
         schedule_reached,
         differences,
         fixed_by_weights,
+        is_fine_tuning,
+        guessed_roles,
         volunteers,
         key_file,
         first_peer,

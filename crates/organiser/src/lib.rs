@@ -10,7 +10,8 @@ pub mod office;
 mod recipe;
 
 pub use choice::{
-    MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners, with_owners,
+    ADAMW_FINE_TUNING_RATE, MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners,
+    with_owners,
 };
 pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};

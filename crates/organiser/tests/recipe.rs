@@ -313,7 +313,7 @@ fn group_of(model: &swarmstep_tensor::Model, name: &str) -> ParameterGroup {
 fn muon_takes_the_matrices_and_adam_the_rest_and_a_state_is_the_weights() {
     let model = load_muon("codec = 'fitted'", "");
     let groups = ["up.weight", "wpe.weight", "layer.bias"].map(|name| group_of(&model, name));
-    assert_eq!(groups, [Role::Matrix, Role::Table, Role::Vector].map(Role::group));
+    assert_eq!(groups, [Role::MATRIX, Role::Table, Role::Vector].map(Role::group));
     assert_eq!((&*model.tensors()[0].name, model.schedule().peak_rate), ("up.weight", Muon::DEFAULT_RATE));
     assert_eq!((model.state_values(), model.averaged().count()), (model.parameters() + model.fixed_values(), 1));
     let lookahead = |keys| group_of(&load_muon(keys, ""), "up.weight").optimizer.feedback().unwrap().lookahead;
@@ -326,7 +326,9 @@ fn muons_keys_and_groups_overrule_its_defaults() {
     let model = load_muon("", keys);
     let (matrix, bias) = (group_of(&model, "up.weight"), group_of(&model, "layer.bias"));
     assert_eq!([matrix.rate_scale, matrix.weight_decay, bias.rate_scale, bias.weight_decay], [1.0, 0.3, 0.5, 0.0]);
-    assert!(matches!(matrix.optimizer, Optimizer::Muon(it) if it.momentum == 0.7 && it.feedback.lookahead == 2.0));
+    assert!(
+        matches!(matrix.optimizer, Optimizer::Muon(it) if [it.momentum, it.nesterov] == [0.7; 2] && it.feedback.lookahead == 2.0)
+    );
     assert!(matches!(bias.optimizer, Optimizer::OwnersAdam(it) if it.moments.beta2 == 0.2));
 
     let groups =

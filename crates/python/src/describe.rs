@@ -60,7 +60,7 @@ fn group(group: &ParameterGroup) -> Option<Value> {
         Optimizer::Flag | Optimizer::Changes | Optimizer::Average(_) => return None,
         Optimizer::AdamW(moments) => adam("adamw", moments),
         Optimizer::Lamb(moments) => adam("lamb", moments),
-        Optimizer::Muon(muon) => json!({"rule": "muon", "momentum": muon.momentum}),
+        Optimizer::Muon(muon) | Optimizer::StackedMuon(muon, _) => json!({"rule": "muon", "momentum": muon.momentum}),
         Optimizer::OwnersAdam(own) => adam("adamw", own.moments),
         Optimizer::Lookahead(Lookahead { moments, steps, cautious }) => {
             let mut settings = adam("adamw", moments);

@@ -45,8 +45,13 @@ impl Tensor {
     }
 
     /// Its first dimension, and the product of the others.
-    pub(crate) fn as_matrix(&self) -> (u64, u64) {
-        self.shape.split_first().map_or((1, 1), |(&rows, rest)| (rows, values_in(rest)))
+    pub(crate) fn as_matrix(&self) -> [u64; 2] {
+        self.shape.split_first().map_or([1, 1], |(&rows, rest)| [rows, values_in(rest)])
+    }
+
+    /// Whether its values make a whole number of such matrices.
+    pub(crate) fn is_stack_of(&self, matrix: [u64; 2]) -> bool {
+        self.parameters().is_multiple_of(values_in(&matrix))
     }
 }
 
@@ -131,6 +136,8 @@ pub enum ModelError {
     Buffers,
     #[error("some parameter groups are stepped at the owners, and others at every peer")]
     Mixed,
+    #[error("tensor {0:?} is no whole number of its parameter group's matrices")]
+    Stack(String),
 }
 
 impl Model {
@@ -222,6 +229,10 @@ impl Model {
         }
         if let Some(tensor) = self.tensors().iter().find(|tensor| tensor.group >= self.groups().len()) {
             return Err(ModelError::NoSuchGroup(tensor.name.clone()));
+        }
+        let is_whole = |it: &Tensor| it.is_stack_of(self.groups()[it.group].optimizer.matrix_in(it));
+        if let Some(tensor) = self.tensors().iter().find(|tensor| !is_whole(tensor)) {
+            return Err(ModelError::Stack(tensor.name.clone()));
         }
         if !self.has_buffers_in_order() {
             return Err(ModelError::Buffers);

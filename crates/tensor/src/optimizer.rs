@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dtype, Feedback, Muon, OwnersAdam};
+use crate::{Dtype, Feedback, Muon, OwnersAdam, Tensor};
 
 /// A rule that turns the mean gradient into new parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,9 @@ pub enum Optimizer {
     OwnersAdam(OwnersAdam),
     /// Not trained: by how much the epoch's batches have changed each integer of the next tensor, and then its flag.
     Changes,
+    /// Muon on each of the matrices, of so many rows and columns, that a tensor has end to end, as stacked experts do.
+    /// Only runs that began at version 3003 or later have it.
+    StackedMuon(Muon, [u64; 2]),
 }
 
 /// With no `steps` and no caution this is AdamW.
@@ -67,20 +70,35 @@ impl Optimizer {
         !matches!(self, Self::Flag | Self::Changes | Self::Average(_))
     }
 
+    /// Its settings, if it is Muon.
+    pub fn muon(&self) -> Option<Muon> {
+        match *self {
+            Self::Muon(muon) | Self::StackedMuon(muon, _) => Some(muon),
+            _ => None,
+        }
+    }
+
+    /// The rows and columns of each matrix that it takes a tensor for.
+    pub fn matrix_in(&self, tensor: &Tensor) -> [u64; 2] {
+        match *self {
+            Self::StackedMuon(_, matrix) => matrix,
+            _ => tensor.as_matrix(),
+        }
+    }
+
     /// How its steps are sent, if it runs at the owners.
     pub fn feedback(&self) -> Option<Feedback> {
         match *self {
-            Self::Muon(Muon { feedback, .. }) | Self::OwnersAdam(OwnersAdam { feedback, .. }) => Some(feedback),
-            _ => None,
+            Self::OwnersAdam(adam) => Some(adam.feedback),
+            _ => self.muon().map(|muon| muon.feedback),
         }
     }
 
     /// The settings of its moving averages, if it has Adam's in its slots.
     pub fn moments(&self) -> Option<Moments> {
         match *self {
-            Self::Sgd { .. } | Self::Flag | Self::Changes | Self::Average(_) | Self::Muon(_) | Self::OwnersAdam(_) => {
-                None
-            }
+            Self::Sgd { .. } | Self::Flag | Self::Changes | Self::Average(_) => None,
+            Self::Muon(_) | Self::StackedMuon(..) | Self::OwnersAdam(_) => None,
             Self::AdamW(moments) | Self::Lamb(moments) | Self::Lookahead(Lookahead { moments, .. }) => Some(moments),
         }
     }
@@ -93,6 +111,7 @@ impl Optimizer {
             | Self::Changes
             | Self::Average(_)
             | Self::Muon(_)
+            | Self::StackedMuon(..)
             | Self::OwnersAdam(_) => &[],
             Self::Sgd { .. } => &["momentum_buffer"],
             Self::AdamW(_) | Self::Lamb(_) => &["exp_avg", "exp_avg_sq"],
@@ -146,7 +165,7 @@ impl ParameterGroup {
                     let most_decay = (1.0 + steps) * peak_rate * self.rate_scale * self.weight_decay;
                     are_moments(moments) && is_amount(steps) && most_decay <= 0.5
                 }
-                Optimizer::Muon(muon) => muon.is_valid() && is_sent(muon.feedback),
+                Optimizer::Muon(muon) | Optimizer::StackedMuon(muon, _) => muon.is_valid() && is_sent(muon.feedback),
                 Optimizer::OwnersAdam(adam) => are_moments(adam.moments) && is_sent(adam.feedback),
             }
     }

@@ -90,7 +90,7 @@ impl Model {
                 Optimizer::Lookahead(settings) => {
                     walk.ahead(&Ahead::new(settings, group.weight_decay, count, rate_before, rate), len);
                 }
-                Optimizer::Muon(_) | Optimizer::OwnersAdam(_) => {
+                Optimizer::Muon(_) | Optimizer::StackedMuon(..) | Optimizer::OwnersAdam(_) => {
                     walk.subtract((rate * group.weight_decay) as f32, self.largest_move(tensor, number), len);
                 }
                 Optimizer::Flag => flag = walk.flag(),

@@ -14,7 +14,7 @@ use serde::de::{Deserialize, DeserializeOwned};
 use crate::buffers::{FLAG_PREFIX, UNSAVED_PREFIX};
 use crate::checkpoint::{self, Entry, Header, Metadata};
 use crate::model::{FIXED_PLANE, SLOT_PREFIX};
-use crate::{Chunk, Dtype, Kind, Model, Place, StepsBefore};
+use crate::{Chunk, Dtype, Kind, Model, Place, Role, StepsBefore};
 
 /// `{alias: name}`. An alias need not have values of its own in the file.
 pub const TIED_KEY: &str = "swarmstep.tied";
@@ -22,6 +22,8 @@ pub const TIED_KEY: &str = "swarmstep.tied";
 pub const FIXED_KEY: &str = "swarmstep.fixed";
 /// `[name]`: the buffers that are averaged.
 pub const AVERAGED_KEY: &str = "swarmstep.averaged";
+/// `{name: role}`: what each parameter is to the module that owns it, as a [`Role`].
+pub const ROLES_KEY: &str = "swarmstep.roles";
 /// `true` in the export of a run that began from a [published](Weights::is_published) file.
 pub const PUBLISHED_KEY: &str = "swarmstep.published";
 /// How many steps the optimizer's slots have been through, those of earlier runs included.
@@ -59,6 +61,8 @@ pub struct Weights<'a> {
     pub fixed: BTreeSet<String>,
     /// What its metadata says under [`AVERAGED_KEY`].
     pub averaged: BTreeSet<String>,
+    /// What its metadata says under [`ROLES_KEY`].
+    pub roles: BTreeMap<String, Role>,
     /// Whether another program chose its tensors, so that they need not be exactly those of any module.
     pub is_published: bool,
     /// The optimizer's state, if the file has one.
@@ -153,6 +157,13 @@ pub struct Values<'a> {
     pub bytes: Cow<'a, [u8]>,
 }
 
+impl Values<'_> {
+    /// Whether any two of its values differ.
+    pub fn is_varied(&self) -> bool {
+        self.bytes.chunks(self.dtype.bytes()).any(|value| !self.bytes.starts_with(value))
+    }
+}
+
 /// Why a file's weights cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)] // The messages say it.
@@ -208,6 +219,7 @@ impl<'a> Weights<'a> {
             tied,
             fixed,
             averaged,
+            roles: entry(&metadata, ROLES_KEY)?,
             is_published,
             optimizer,
             schedule_steps: schedule,

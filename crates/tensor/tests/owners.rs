@@ -5,12 +5,14 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swarmstep_tensor::{
-    Chunk, Clip, Codec, Coded, Decay, Dtype, Feedback, Format, Model, ModelError, Moments, Muon, Optimizer, OwnersAdam,
-    ParameterGroup, Role, Schedule, Shard, ShardState, Stage, StepError, StepOrder, Tensor, buffers,
+    Chunk, Clip, Codec, Coded, Decay, Dtype, Feedback, Format, Matrices, Model, ModelError, Moments, Muon, Optimizer,
+    OwnersAdam, ParameterGroup, Role, Schedule, Shard, ShardState, Stage, StepError, StepOrder, Tensor, buffers,
 };
 
 const SCHEDULE: Schedule = Schedule { peak_rate: 0.05, warmup_steps: 3, decay: Decay::None };
 const ORDER: StepOrder = StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 7, threads: 1 };
+
+const ROLES: [Role; 5] = [Role::MATRIX, Role::TRANSPOSED_MATRIX, Role::Embedding, Role::Table, Role::Vector];
 
 /// All owners and one replica.
 struct Run {
@@ -146,10 +148,8 @@ fn with_the_defaults_a_codes_error_does_not_pile_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue CHECK 572")]
 fn nor_is_it_over_that_bound_after_a_hundred_steps() {
-    let holds = std::panic::catch_unwind(|| assert_codes_follow_exact_steps(&with_the_defaults(), 100)).is_ok();
-    assert!(holds, "known issue CHECK 572: the coarsest code lags too far");
+    assert_codes_follow_exact_steps(&with_the_defaults(), 100);
 }
 
 fn with_the_defaults() -> Model {
@@ -228,7 +228,7 @@ fn averaged_buffers_pass_through_exactly_in_every_code() {
 fn gradients_of_any_size_and_rank_give_a_sound_step() {
     let model = Model::for_owners(named(&[("w", &[256, 512]), ("b", &[256])]), Schedule::constant(1.0));
     let (left, right) = (noise(257, 1), noise(512, 2));
-    for scale in [0.0, 1e-44, 1e-30, 1.0, 3e38] {
+    for scale in [0.0, 2e-44, 1e-30, 1.0, 3e38] {
         let rank_one = left.iter().flat_map(|a| right.iter().map(move |b| scale * a * b));
         let gradient: Vec<f32> = rank_one.take(model.parameters() as usize).collect();
         let mut run = Run::new(&model, Format::F32);
@@ -294,7 +294,7 @@ fn llama(width: u64, keys: u64, hidden: u64) -> Model {
 }
 
 fn counts_by_role(model: &Model) -> [usize; 5] {
-    Role::ALL.map(|role| Role::of_each(model.tensors()).into_iter().filter(|&it| it == role).count())
+    ROLES.map(|role| Role::guesses(model.tensors()).into_iter().filter(|&it| it == role).count())
 }
 
 fn longest_shard(model: &Model) -> usize {
@@ -351,6 +351,69 @@ fn equal_matrices_of_any_size_take_equal_steps() {
     }
 }
 
+fn steps_of(shapes: &[&[u64]], role: Role, chunk_len: usize) -> (Vec<f32>, usize) {
+    let tensors = shapes.iter().enumerate().map(|(at, shape)| Tensor::new(at.to_string(), shape, 0)).collect();
+    let model = Model::new(tensors, vec![role.group()], SCHEDULE).with_chunk_len(chunk_len);
+    let mut run = Run::new(&model, Format::F32);
+    (1..=4).for_each(|seed| _ = run.step(&noise(model.parameters(), seed)));
+    (run.weights(), run.states.len())
+}
+
+#[test]
+fn a_stack_takes_the_very_steps_of_its_matrices_and_is_cut_into_shards_between_them() {
+    for (transposed, chunk_len) in [(false, 64), (true, 64), (false, 1920), (true, 1001)] {
+        let role = |each| Role::Matrices(Matrices { transposed, each });
+        let apart = steps_of(&[&[24, 40][..]; 6], role(None), chunk_len);
+        assert_eq!(steps_of(&[&[6, 24, 40]], role(Some([24, 40])), chunk_len), apart);
+        assert_eq!(steps_of(&[&[144, 40]], role(Some([24, 40])), chunk_len), apart);
+    }
+}
+
+#[test]
+fn a_stack_must_be_whole_matrices() {
+    for each in [[7, 40], [0, 40], [u64::MAX, 2]] {
+        let group = Role::Matrices(Matrices { transposed: false, each: Some(each) }).group();
+        let model = Model::new(vec![Tensor::new("w", &[6, 24, 40], 0)], vec![group], SCHEDULE);
+        assert_eq!(model.validate(), Err(ModelError::Stack("w".into())));
+    }
+}
+
+/// Runs of versions 3000 to 3002 took a stack for one matrix, with a Nesterov's share of 0.9. Their charters say so.
+#[test]
+fn a_stored_run_still_steps_a_stack_as_one_matrix() {
+    let stored = r#"{"optimizer": {"Muon": {"momentum": 0.95, "nesterov": 0.9, "beta2": 0.95, "iterations": 5,
+        "transposed": false, "feedback": {"lookahead": 3.0, "keep": 0.99, "limit": 12.0}}},
+        "weight_decay": 0.01, "rate_scale": 1.0}"#;
+    let run = |name, shape: &[u64]| {
+        let groups = vec![serde_json::from_str(stored).unwrap()];
+        Run::new(&Model::in_shard_order(vec![Tensor::new(name, shape, 0)], groups, SCHEDULE), Format::F32)
+    };
+    let (mut stack, mut flat) = (run("experts.down_proj", &[16, 24, 40]), run("w", &[16, 960]));
+    (1..=4).for_each(|seed| assert_eq!(stack.step(&noise(15_360, seed)), flat.step(&noise(15_360, seed))));
+    assert_eq!(stack.weights(), flat.weights());
+    // An owner's products differ by processor. These do not, and are what version 3002 gave.
+    let model = stack.model;
+    let next = model.step(&model.cut(&noise(15_360, 5)), &model.cut(&noise(15_360, 6)), 2).unwrap();
+    let hashes = [swarmstep_tensor::Hash::of_value("model", &model), Chunk::root(&next)].map(|it| it.prefix());
+    assert_eq!(hashes, [13_630_057_328_925_777_059, 12_952_352_501_766_785_127]);
+}
+
+#[test]
+fn a_published_files_experts_and_wide_biases_are_guessed() {
+    let stack = |transposed, each| Role::Matrices(Matrices { transposed, each: Some(each) });
+    let tensors: [(&str, &[u64], Role); 8] = [
+        ("a.experts.gate_up_proj", &[4, 64, 32], stack(false, [64, 32])),
+        ("a.experts.down_proj", &[4, 32, 32], stack(false, [32, 32])),
+        ("a.gate.weight", &[16, 32], Role::MATRIX),
+        ("b.experts.gate_up_proj", &[32, 48, 64], stack(true, [48, 64])),
+        ("b.experts.down_proj", &[32, 32, 48], stack(true, [32, 48])),
+        ("b.experts.down_proj_bias", &[32, 48], Role::Vector),
+        ("b.q_norm.weight", &[32, 48], Role::Vector),
+        ("pos_conv.weight", &[64, 16, 128], Role::MATRIX),
+    ];
+    assert_eq!(Role::guesses(&tensors.map(|(name, shape, _)| Tensor::new(name, shape, 0))), tensors.map(|it| it.2));
+}
+
 #[test]
 fn rows_that_an_older_run_cuts_off_a_matrix_move_about_as_far_as_the_others() {
     let model = layered(&[], &[("w", &[37, 101])], 12).with_chunk_len(256);
@@ -375,7 +438,7 @@ proptest! {
         chunk_len in 1..20usize,
     ) {
         let tensors = tensors.iter().enumerate().map(|(at, (shape, group))| Tensor::new(at.to_string(), shape, *group));
-        let model = Model::new(tensors.collect(), Role::ALL.map(Role::group).into(), SCHEDULE).with_chunk_len(chunk_len);
+        let model = Model::new(tensors.collect(), ROLES.map(Role::group).into(), SCHEDULE).with_chunk_len(chunk_len);
         prop_assume!(model.parameters() > 0);
         prop_assert!(model.shards().iter().flat_map(Shard::chunks).eq(0..model.gradient_chunks()));
         prop_assert!(model.shards().iter().all(|shard| !shard.chunks().is_empty()));

@@ -59,6 +59,8 @@ class Shards:
         self._failing_shards = defaultdict[int, _Backoff](_Backoff)
         self._failing_servers = defaultdict[str, _Backoff](lambda: _Backoff(_FREE_FAILURES_OF_A_SERVER))
         self._probes = _Backoff(_FREE_FAILURES_OF_A_SERVER)
+        # Until when each server has asked to be left alone.
+        self._busy_until = defaultdict[str, float](float)
         # What last went wrong with each source.
         self._problems: dict[str, str] = {}
         # The shard for which `rows` last failed, and those that failed while others could be had.
@@ -84,18 +86,22 @@ class Shards:
         """
         shard = self._wanted
         name = f"shard {self._index.hashes[shard]:.8}"
-        if shard not in self._lost and self._has_another(shard):
+        if shard not in self._lost and not self._has_a_busy_source() and self._has_another(shard):
             # The outage may have ended just now.
             self._failing_shards.pop(shard, None)
             with suppress(Unavailable):
                 self._fetch(shard, self._sources)
                 return True
-            self._lost.add(shard)
+            if not self._has_a_busy_source():
+                self._lost.add(shard)
         if shard not in self._lost:
             self._warn("Waiting for", f"{name}, as no text can be fetched")
             return True
         self._warn("Leaving out the rows of", f"{name} for now, which makes {len(self._lost)} of {len(self._names)}")
         return False
+
+    def _has_a_busy_source(self) -> bool:
+        return any(time.monotonic() < until for until in self._busy_until.values())
 
     def _has_another(self, shard: int) -> bool:
         """Tries one at random. A folder with only a part of the shards is not asked, as it is like a cache."""
@@ -113,7 +119,7 @@ class Shards:
 
     def _is_nearly_whole(self, folder: str) -> bool:
         try:
-            missing = self._names - {it.name for it in Path(folder).iterdir()}
+            missing = self._names - {it.name for it in (*Path(folder).iterdir(), *Path(folder).glob("??/*"))}
         except OSError:
             return False
         return len(missing) <= max(1, _MOST_MISSING * len(self._names))
@@ -137,11 +143,15 @@ class Shards:
 
     def _fetch(self, shard: int, sources: Sequence[str]) -> bytes:
         for source in sources:
+            if time.monotonic() < self._busy_until[source]:
+                continue
             try:
                 data = read(self._index, shard, source)
             except Unavailable as problem:
                 self._problems[source] = str(problem)
-                if is_url(source):
+                if problem.wait_s is not None:
+                    self._busy_until[source] = time.monotonic() + problem.wait_s
+                elif is_url(source):
                     self._failing_servers[source].fail()
                 continue
             self._failing_servers.pop(source, None)
@@ -150,7 +160,9 @@ class Shards:
             if is_url(source):
                 self._keep(shard, data)
             return data
-        self._failing_shards[shard].fail()
+        # A server that has named a time is asked again just then.
+        if not self._has_a_busy_source():
+            self._failing_shards[shard].fail()
         raise Unavailable
 
     def _keep(self, shard: int, data: bytes) -> None:

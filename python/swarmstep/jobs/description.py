@@ -27,6 +27,12 @@ class Index:
     format: str = INDEX_FORMAT
     vocabulary: str | None = None
     """A hash of what the tokens up to the largest stand for. Older indexes lack it."""
+    tokenizer_hash: str | None = None
+    """A hash of all its tokens and of how it spells text with them. Older indexes lack it."""
+    start: list[int] | None = None
+    """The tokens before each document. Older indexes lack it, and their documents have none."""
+    is_nested: bool = False
+    """Whether each shard is in a folder that is named by the first two digits of its hash."""
 
     def __post_init__(self) -> None:
         counts = self.largest_token + 1, self.tokens_per_row - 1, self.rows, self.rows_per_shard
@@ -41,6 +47,10 @@ class Index:
     def file_name(self, shard: int) -> str:
         return shard_name(self.hashes[shard])
 
+    def path(self, shard: int) -> str:
+        """Below a source."""
+        return shard_path(self.hashes[shard], self.is_nested)
+
     @property
     def row_bytes(self) -> int:
         return self.tokens_per_row * token_bytes(self.largest_token)
@@ -51,6 +61,10 @@ class Index:
 
 def shard_name(digest: str) -> str:
     return f"{digest}.tokens"
+
+
+def shard_path(digest: str, is_nested: bool) -> str:
+    return f"{digest[:2]}/{shard_name(digest)}" if is_nested else shard_name(digest)
 
 
 def token_bytes(largest_token: int) -> int:

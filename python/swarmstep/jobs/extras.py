@@ -1,10 +1,12 @@
 """The packages that come only with `swarmstep[train]`."""
 
+from importlib import import_module
 from importlib.util import find_spec
+from typing import Any
 
 from ..errors import JobError
 
-FOR_MODELS = ("torch", "transformers", "safetensors", "psutil")
+FOR_MODELS = ("torch", "transformers", "safetensors", "psutil", "httpx2")
 
 
 def require(*packages: str) -> None:
@@ -13,3 +15,9 @@ def require(*packages: str) -> None:
             f"this needs {' and '.join(missing)}: install swarmstep with its extra, as in `pip install '.[train]'` in "
             "swarmstep's folder, or `pipx install --force 'FILE.whl[train]'`"
         )
+
+
+def pyarrow() -> Any:
+    require("pyarrow")
+    import_module("pyarrow.parquet")
+    return import_module("pyarrow")

@@ -46,6 +46,7 @@ class Trainer:
         self._model: torch.nn.Module = models.build(models.configure(job.config))
         # An earlier `init` did not check this, and this version of transformers may differ from the organiser's.
         proof.check_objective(self._model, job.index)
+        models.expect_frozen_tensors()
         self._model.to(self._device).train()
         self._batch_size = min(batch_size or 0, preview.target) or machine.find_batch_size(
             self._model, job.index.tokens_per_row, room, preview.target
@@ -103,8 +104,10 @@ def _fits(learner: Learner, drawn: Drawn) -> bool:
     """Hands in the batch, unless another program has taken the card's memory."""
     try:
         learner.learn(drawn)
-    except torch.cuda.OutOfMemoryError:
-        return False
+    except (MemoryError, RuntimeError) as error:
+        if machine.is_out_of_memory(error):
+            return False
+        raise
     return True
 
 

@@ -1,7 +1,12 @@
 """Finds the device to train on, and a batch size that fits it."""
 
+import os
+import re
+import shutil
 import time
+from collections.abc import Iterator
 from contextlib import suppress
+from itertools import product
 from pathlib import Path
 
 import psutil  # type: ignore[import-untyped,unused-ignore]
@@ -9,7 +14,7 @@ import torch
 from torch import nn
 
 from ..errors import JobError
-from .terminal import first_line, size
+from .terminal import first_line, say, size
 
 _BYTES_PER_PARAMETER = 12
 """Its value, its gradient, and the sum of an epoch's gradients."""
@@ -22,43 +27,105 @@ _LONGEST_BATCH_S = 1.0
 _FORWARD_PASSES_PER_BATCH = 3
 """A backward pass has the arithmetic of two."""
 _FEWEST_BATCHES_PER_EPOCH = 8
+_WITH_OWN_MEMORY = ("cuda", "xpu")
+_DRIVERS_PROGRAMS = ("nvidia-smi", "amd-smi", "rocm-smi", "xpu-smi")
+_HIDE_CARDS = ("CUDA_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES")
+_OTHER_BUILD = "https://pytorch.org/get-started/locally has a build for each kind of card"
+_OWN_CGROUPS, _CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
+_OUT_OF_MEMORY = re.compile("out of memory|allocate memory|not enough memory|ALLOC_FAILED|OUT_OF_DEVICE_MEMORY")
 _INSTEAD = "You can still help without training, with `swarmstep join`"
 
 
 def find_device(named: str | None) -> torch.device:
-    """The graphics card with the most memory, or else the processor."""
-    if named is None and torch.cuda.is_available():
-        cards = range(torch.cuda.device_count())
-        named = f"cuda:{max(cards, key=lambda card: torch.cuda.get_device_properties(card).total_memory)}"
-    named = named or ("mps" if torch.backends.mps.is_available() else "cpu")
+    """The graphics card with the most memory that PyTorch can use, or else the processor. Says why it skips one."""
+    if named is not None:
+        if problem := _problem_with(named):
+            raise JobError(f"PyTorch cannot use the device {named} ({problem}): try --device cpu")
+        return torch.device(named)
+    cards = _cards()
+    for card in cards:
+        if not (problem := _problem_with(card)):
+            return torch.device(card)
+        say(f"Note: PyTorch cannot use the graphics card {card} ({problem}). {_OTHER_BUILD}.")
+    if not cards and (reason := _why_no_card_is_seen()):
+        say(f"Note: this machine seems to have a graphics card, but {reason}.")
+    return torch.device("cpu")
+
+
+def _cards() -> list[str]:
+    """The best first. PyTorch calls AMD's cards `cuda` too."""
+    cards = []
+    for kind in _WITH_OWN_MEMORY:
+        if (backend := getattr(torch, kind)).is_available():
+            memory = {card: backend.get_device_properties(card).total_memory for card in range(backend.device_count())}
+            cards += [f"{kind}:{card}" for card in sorted(memory, key=lambda card: -memory[card])]
+    return cards + ["mps"] * torch.backends.mps.is_available()
+
+
+def _problem_with(device: str) -> str | None:
+    """A build of PyTorch lists cards that are too old or too new for its kernels."""
     try:
-        torch.ones(1, device=named).sum().item()
+        square = torch.ones(2, 2, device=device)
+        (square @ square).sum().item()
     except (AssertionError, ImportError, RuntimeError) as error:
-        raise JobError(f"PyTorch cannot use the device {named} ({first_line(error)}): try --device cpu") from error
-    return torch.device(named)
+        return first_line(error)
+    return None
+
+
+def _why_no_card_is_seen() -> str | None:
+    """Each maker's driver comes with a program that shows its cards."""
+    if any(name in os.environ for name in _HIDE_CARDS) or not any(map(shutil.which, _DRIVERS_PROGRAMS)):
+        return None
+    if torch.version.cuda or torch.version.hip or torch.version.xpu:
+        return f"PyTorch {torch.__version__} does not find it. Update its driver. {_OTHER_BUILD}"
+    return f"PyTorch {torch.__version__} is built for the processor only, as pip's is on Windows. {_OTHER_BUILD}"
 
 
 def name_of(device: torch.device) -> str:
-    if device.type == "cuda":
-        return torch.cuda.get_device_name(device)
+    if device.type in _WITH_OWN_MEMORY:
+        return str(getattr(torch, device.type).get_device_name(device))
     return "the processor" if device.type == "cpu" else str(device)
 
 
 def free_bytes(device: torch.device) -> int:
-    """Only a CUDA card is taken to have memory of its own."""
-    if device.type == "cuda":
-        return torch.cuda.mem_get_info(device)[0]
-    free: int = psutil.virtual_memory().available
-    # A container's limit.
-    with suppress(OSError, ValueError):
-        free = min(free, int(Path("/sys/fs/cgroup/memory.max").read_text()) - psutil.Process().memory_info().rss)
-    return free
+    if device.type in _WITH_OWN_MEMORY:
+        try:
+            return int(getattr(torch, device.type).mem_get_info(device)[0])
+        except RuntimeError:
+            # Some of Intel's cards do not say, and share the host's memory.
+            if device.type != "xpu":
+                raise
+    used = psutil.Process().memory_info().rss
+    return int(min([psutil.virtual_memory().available, *(limit - used for limit in _memory_limits())]))
+
+
+def _memory_limits() -> Iterator[int]:
+    """Those of this process's cgroup and of all above it: a container's, a service's and a user's."""
+    try:
+        groups = [line.split(":", 2) for line in _OWN_CGROUPS.read_text().splitlines()]
+    except OSError:
+        return
+    for _, controllers, group in groups:
+        if controllers and "memory" not in controllers.split(","):
+            continue
+        # The first version has a tree for each controller.
+        names = ["memory.limit_in_bytes"] if controllers else ["memory.max", "memory.high"]
+        for folder, name in product([own := Path(group.lstrip("/")), *own.parents], names):
+            with suppress(OSError, ValueError):
+                yield int((_CGROUPS / controllers / folder / name).read_text())
+
+
+def is_out_of_memory(error: BaseException) -> bool:
+    """Only CUDA's allocator and Intel's have an error of their own for it."""
+    has_words = isinstance(error, RuntimeError) and _OUT_OF_MEMORY.search(str(error)) is not None
+    return has_words or isinstance(error, MemoryError | torch.OutOfMemoryError)
 
 
 def room_for_batches(device: torch.device, parameters: int, peer_bytes: int) -> int:
     """The memory that the model and the peer will leave on the device. Raises if they do not fit."""
     host, model_bytes = torch.device("cpu"), parameters * _BYTES_PER_PARAMETER
-    needs = {host: peer_bytes, device: model_bytes} if device.type == "cuda" else {host: peer_bytes + model_bytes}
+    is_apart = device.type in _WITH_OWN_MEMORY
+    needs = {host: peer_bytes, device: model_bytes} if is_apart else {host: peer_bytes + model_bytes}
     for place, needed in needs.items():
         if (free := free_bytes(place)) < needed:
             whose = "this machine" if place == host else "the graphics card"
@@ -67,22 +134,35 @@ def room_for_batches(device: torch.device, parameters: int, peer_bytes: int) -> 
 
 
 def loss_of(model: nn.Module, rows: torch.Tensor) -> torch.Tensor:
-    has_bfloat16 = rows.is_cuda and torch.cuda.get_device_capability(rows.device) >= (8, 0)
-    with torch.autocast("cuda" if rows.is_cuda else "cpu", torch.bfloat16, enabled=has_bfloat16):
+    """With all the terms that the model's config asks for."""
+    with _autocast(rows):
         loss: torch.Tensor = model(input_ids=rows, labels=rows, use_cache=False).loss
     return loss
+
+
+def next_token_loss(model: nn.Module, rows: torch.Tensor) -> torch.Tensor:
+    """With no other term, such as a mixture's balancing loss, so that models can be compared by it."""
+    with _autocast(rows):
+        logits = model(input_ids=rows, use_cache=False).logits
+    return nn.functional.cross_entropy(logits[:, :-1].flatten(0, 1).float(), rows[:, 1:].flatten())
+
+
+def _autocast(rows: torch.Tensor) -> torch.autocast:
+    has_bfloat16 = rows.is_cuda and torch.cuda.get_device_capability(rows.device) >= (8, 0)
+    return torch.autocast("cuda" if rows.is_cuda else "cpu", torch.bfloat16, enabled=has_bfloat16)
 
 
 def find_batch_size(model: nn.Module, tokens_per_row: int, room_bytes: int, target: int) -> int:
     """The largest power of two that fits the memory, is quick, and is a small part of an epoch."""
     row = torch.ones(1, tokens_per_row, dtype=torch.int64, device=next(model.parameters()).device)
-    try:
-        row_bytes = _saved_bytes(model, row)
-    except torch.cuda.OutOfMemoryError:
-        row_bytes = room_bytes + 1
-    if row_bytes > room_bytes:
+    if (one := _saved_bytes(model, row)) is None or one > room_bytes:
         raise no_room_for_a_row()
-    rows, most = 1, min(room_bytes // (_BACKWARD_SLACK * row_bytes), target // _FEWEST_BATCHES_PER_EPOCH)
+    if 2 * one > room_bytes or (two := _saved_bytes(model, row.repeat(2, 1))) is None:
+        return 1
+    # The rest is saved once for a batch of any size, as autocast's copy of the weights is.
+    row_bytes = max(1, two - one)
+    fitting = (room_bytes - max(0, one - row_bytes)) // (_BACKWARD_SLACK * row_bytes)
+    rows, most = 1, min(fitting, target // _FEWEST_BATCHES_PER_EPOCH)
     while 2 * rows <= most and 2 * _seconds(model, row.repeat(rows, 1)) <= _LONGEST_BATCH_S:
         rows *= 2
     return rows
@@ -92,16 +172,21 @@ def no_room_for_a_row() -> JobError:
     return JobError(f"too little memory is free to train on even one row: close other programs. {_INSTEAD}")
 
 
-def _saved_bytes(model: nn.Module, rows: torch.Tensor) -> int:
-    """What a forward pass keeps for the backward pass. A host that runs out of memory gives no error to catch."""
+def _saved_bytes(model: nn.Module, rows: torch.Tensor) -> int | None:
+    """What a forward pass keeps for the backward pass, if it fits. A host that runs out of memory may give no error."""
     saved: dict[int, int] = {}
 
     def note(tensor: torch.Tensor) -> torch.Tensor:
         saved[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
         return tensor.detach()
 
-    with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
-        loss_of(model, rows).item()
+    try:
+        with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
+            loss_of(model, rows).item()
+    except (MemoryError, RuntimeError) as error:
+        if is_out_of_memory(error):
+            return None
+        raise
     parameters = {parameter.untyped_storage().data_ptr() for parameter in model.parameters()}
     return sum(count for address, count in saved.items() if address not in parameters)
 

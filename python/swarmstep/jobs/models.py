@@ -1,6 +1,7 @@
 """Causal language models, built only from code that `transformers` itself ships, and from safetensors."""
 
 import json
+import warnings
 from pathlib import Path
 from typing import Any
 
@@ -73,6 +74,11 @@ def _tensors(name: str) -> dict[str, torch.Tensor]:
             raise ValueError(f"it has no {file}")
         tensors |= load_file(path)
     return tensors
+
+
+def expect_frozen_tensors() -> None:
+    """The run says what is frozen, and whoever trains a job has no code in which to freeze it too."""
+    warnings.filterwarnings("ignore", ".* is frozen in the run and not here")
 
 
 def check_rows(config: PretrainedConfig, index: Index) -> None:

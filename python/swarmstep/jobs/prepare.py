@@ -3,15 +3,17 @@
 import ast
 import json
 import os
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
 from ..errors import JobError, SwarmstepError
 from . import description, extras, texts, tokenizing
 from .description import INDEX_FILE, Index, Job, LanguageModel, Script
-from .sources import is_url, url_of
+from .sources import NotThere, Unavailable, is_url, read, url_of
 from .terminal import first_line, say
 
 _KEYS = ("model", "config", "shards", "sources", "script")
@@ -21,6 +23,14 @@ _MAX_BYTES = 8_000_000
 
 class _Refusal(Exception):
     """The key that is to blame, and what is wrong with it."""
+
+
+@dataclass
+class _Tensors:
+    """What the job's model says of its tensors."""
+
+    roles: dict[str, Any]
+    unreached: list[str]
 
 
 @contextmanager
@@ -35,17 +45,18 @@ def answer(request: str) -> str:
     """Describes the job, and writes the first weights if the request says where."""
     asked = json.loads(request)
     try:
-        job = _prepare(asked["table"], Path(asked["folder"]), asked["weights"], asked.get("seed", 0))
+        job, tensors = _prepare(asked["table"], Path(asked["folder"]), asked["weights"], asked.get("seed", 0))
         if isinstance(job, LanguageModel) and (given := asked.get("given_weights")):
             _refuse_quantized(given)
         if len(text := description.write(job)) > _MAX_BYTES:
             raise _Refusal("shards", "the job is over 8 MB: use a larger --shard-size, or a shorter script")
     except _Refusal as refusal:
         return json.dumps({"key": refusal.args[0], "problem": refusal.args[1]})
-    return json.dumps({"description": text, "rows": job.index.rows if isinstance(job, LanguageModel) else None})
+    rows = job.index.rows if isinstance(job, LanguageModel) else None
+    return json.dumps({"description": text, "rows": rows, "tensors": asdict(tensors)})
 
 
-def _prepare(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> Job:
+def _prepare(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> tuple[Job, _Tensors]:
     for key, value in table.items():
         if key not in _KEYS:
             raise _Refusal(key, f"[job] has no `{key}`, only {', '.join(_KEYS)}: the run's own keys go above it")
@@ -57,7 +68,7 @@ def _prepare(table: dict[str, Any], folder: Path, weights: str | None, seed: int
         if len(table) > 1:
             raise _Refusal("script", "a job with a `script` has no other key")
         with _blaming("script"):
-            return _script(folder / table["script"])
+            return _script(folder / table["script"]), _Tensors({}, [])
     if "shards" not in table or ("model" in table) == ("config" in table):
         raise _Refusal("config", "[job] needs `shards` and one of `model` and `config`, or else a `script`")
     return _language_model(table, folder, weights, seed)
@@ -75,30 +86,33 @@ def _script(path: Path) -> Script:
     return Script(path.name, text)
 
 
-def _language_model(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> LanguageModel:
+def _language_model(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> tuple[Job, _Tensors]:
     with _blaming("shards"):
         index = read_index(folder / table["shards"])
         if not index.largest_token:
             raise JobError("every token in the shards is 0: make them again, with a tokenizer that has its files")
     with _blaming("sources"):
         sources = [_source(source, folder) for source in table.get("sources", [table["shards"]])]
+        extras.require(*extras.FOR_MODELS)
+        for source in sources:
+            check_source(source, index)
 
     key = "model" if "model" in table else "config"
     with _blaming(key):
-        extras.require(*extras.FOR_MODELS)
         os.environ["USE_HUB_KERNELS"] = "0"
         import torch
 
+        from ..model import roles
+        from ..model.inventory import Inventory
         from ..model.weights import save_weights
-        from . import configs, models, proof
+        from . import configs, models, objective, proof
 
         name = _path_or_name(table[key], folder)
         given, loads = _config(name), key == "model" and weights is not None
         if loads and given.get("quantization_config"):
             raise JobError(f"{name} is quantized, and a run trains whole weights: name the model that it was made from")
         # With its defaults written out, since a volunteer's version of transformers may have others.
-        job = LanguageModel(configs.plain(given), index, sources)
-        config = configs.configure(job.config)
+        config = configs.configure(plain := configs.plain(given))
         with _blaming("shards"):
             models.check_rows(config, index)
             if key == "model":
@@ -108,9 +122,17 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None, se
         if weights is not None:
             save_weights(model, weights)
         proof.check_training(model, index)
+        job = LanguageModel(objective.with_all_terms(model, plain, index), index, sources)
+        roles_by_name, unreached = roles.of_each(Inventory(model)), objective.unreached(model, job.config, index)
+        # A published file may be of the model without its head.
+        prefix = f"{model.base_model_prefix}."
+        tensors = _Tensors(
+            {name.removeprefix(prefix): role for name, role in roles_by_name.items()} | roles_by_name,
+            [*unreached, *(name.removeprefix(prefix) for name in unreached)],
+        )
     if not any(map(is_url, sources)):
         say(f"Note: `sources` has no URL, so volunteers who cannot read {sources[0]} need a copy, and --shards.")
-    return job
+    return job, tensors
 
 
 def _path_or_name(name: str, folder: Path) -> str:
@@ -120,7 +142,7 @@ def _path_or_name(name: str, folder: Path) -> str:
 def _check_tokenizer(model: str, index: Index, folder: Path) -> None:
     """Raises unless the tokens mean to these trained weights what they stand for in the text."""
     try:
-        own = tokenizing.named(model).vocabulary(index.largest_token)
+        own = tokenizing.named(model)
     except JobError:
         say(f"Note: {model} has no tokenizer to compare with, so see that {index.tokenizer} is the one it learned.")
         return
@@ -130,8 +152,12 @@ def _check_tokenizer(model: str, index: Index, folder: Path) -> None:
         used = index.vocabulary or tokenizing.named(theirs).vocabulary(index.largest_token)
     except JobError as error:
         raise JobError(f"the shards' tokenizer, {index.tokenizer}, is not there to compare: {advice}") from error
-    if used != own:
+    if used != own.vocabulary(index.largest_token):
         raise JobError(f"the shards' tokens are from {index.tokenizer}, and mean other things to the model: {advice}")
+    if index.start is None and own.start:
+        say(f"Note: these shards are older, and lack the start token that the model expects: better {advice}.")
+    elif index.start is not None and index.start != list(own.start):
+        raise JobError(f"the shards' documents do not begin as the model's own tokenizer begins them: {advice}")
 
 
 def _refuse_quantized(path: str) -> None:
@@ -158,6 +184,22 @@ def _source(source: str, folder: Path) -> str:
     return str((folder / source).resolve())
 
 
+def check_source(source: str, index: Index) -> None:
+    """Fetches the last shard by name, which an unfinished upload lacks. Raises if the source answers without it."""
+    if not is_url(source) and not Path(source).is_dir():
+        say(f"Note: this machine has no folder {source}, so see that the volunteers' machines do.")
+        return
+    try:
+        read(index, index.hashes.index(max(index.hashes)), source)
+    except NotThere as problem:
+        advice = "copy all the shards there first, and name the place of the plain files"
+        if (mended := re.sub(r"/(blob|tree|raw)/", "/resolve/", source, count=1)) != source and is_url(source):
+            advice += f". On the model hub that is {mended}"
+        raise JobError(f"volunteers could get no shard from {source}, as {problem}: {advice}") from problem
+    except Unavailable as problem:
+        say(f"Note: no shard could be fetched from {source} just now ({problem}). Check it before you invite anybody.")
+
+
 def check_tensors(job_text: str, run_text: str) -> None:
     """Raises unless the model that a volunteer builds from the charter has just the charter's tensors."""
     if isinstance(job := description.read(job_text), LanguageModel):
@@ -170,6 +212,7 @@ def check_tensors(job_text: str, run_text: str) -> None:
         model, run = models.build(models.configure(job.config)), _run(run_text)
         if unused := matching.match(Inventory(model), run).unused:
             raise JobError(f"the model has no use for {unused[0]}: name the config that the weights were trained with")
+        models.expect_frozen_tensors()
         LocalModel(model, run)
 
 

@@ -35,6 +35,9 @@ def check_training(model: nn.Module, index: Index) -> None:
             _check_causality(model, index, row, _logits(model, row), len(row) // 2)
         short = row[None, :_SHORT_ROW_TOKENS]
         model.train()(input_ids=short, labels=short, use_cache=False).loss.backward()
+    for name, parameter in model.named_parameters():
+        if parameter.grad is not None and not parameter.grad.isfinite().all():
+            raise JobError(f"the gradient of {name} is not finite: check the model's config and its weights")
 
 
 @contextmanager

@@ -1,21 +1,18 @@
-"""Text files as people save them: in UTF-8, UTF-16 or UTF-32, with any line ends, and perhaps gzipped."""
+"""Text files as people save them: in UTF-8, UTF-16 or UTF-32, with any line ends, and perhaps compressed."""
 
 import codecs
-import gzip
 import io
-import json
 import re
-import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import TextIO
 
 from ..errors import JobError
-from .terminal import say
+from . import records, unpacking
 
-SUFFIXES = (".txt", ".md", ".jsonl")
-"""The files that are taken from a folder. Each may also end in .gz."""
+SUFFIXES = (".txt", ".md", *records.SUFFIXES)
+"""The files that are taken from a folder. Each may also end as a compressed file does."""
 _BLOCK_LETTERS = 1 << 16
 # UTF-32's little-endian mark begins with UTF-16's.
 _MARKS = {
@@ -31,44 +28,35 @@ _MOST_CONTROL_CODES = 0.01
 _MOST_LETTERS_BY_CHANCE = 16
 """No text in another encoding is valid UTF-8 with more letters than this that are not ASCII."""
 _NARROW_WORDS = re.compile(rb"(?: [A-Za-z]{2,20}[,.]?){6}")
-_RECORD = re.compile(r'\s*\{\s*(".*)?"text"\s*:')
-_HALF_A_LETTER = re.compile("[\ud800-\udfff]")
+_RECORD = re.compile(r'\s*(\{\s*(".*)?"text"\s*:|\{".*\}\s*\n\{")')
 _ADVICE = "if it is text, save it as UTF-8, or give `shard` its --encoding, such as cp1252 or utf-16-le"
-
-
-def suffix(path: Path) -> str:
-    return Path(path.name.lower().removesuffix(".gz")).suffix
 
 
 @contextmanager
 def opened(path: Path, encoding: str | None = None) -> Iterator[TextIO]:
     """`encoding` is for a file that has no byte order mark, and is not UTF-8."""
     try:
-        with path.open("rb") as file:
-            data = gzip.GzipFile(fileobj=file) if file.peek(2).startswith(b"\x1f\x8b") else file
+        with unpacking.opened(path) as data:
             start = data.peek(4)
             if marked := next((name for mark, name in _MARKS.items() if start.startswith(mark)), None):
                 encoding = marked
-            elif encoding is None or (file.seekable() and _is_utf8(data, path, encoding)):
+            elif encoding is None or (path.is_file() and _is_utf8(path, encoding)):
                 encoding = "utf-8"
             with io.TextIOWrapper(data, encoding) as text:
                 yield text
     except UnicodeError as error:
         raise JobError(f"{path} is not text in {encoding}: {_ADVICE}") from error
-    except (OSError, EOFError, zlib.error) as error:
-        raise JobError(f"cannot read {path}: {getattr(error, 'strerror', None) or error}") from error
 
 
-def _is_utf8(data: io.BufferedIOBase, path: Path, named: str) -> bool:
+def _is_utf8(path: Path, named: str) -> bool:
     """Whether a file is UTF-8, which the `named` encoding would garble. Raises if it is so but for some bytes."""
-    blocks = iter(lambda: data.read(_BLOCK_LETTERS), b"")
     sound = broken = letters = control_codes = zeros = 0
-    for text in codecs.iterdecode(blocks, "utf-8", "surrogateescape"):
-        flaws = len(_HALF_A_LETTER.findall(text))
-        sound, broken = sound + len(text) - len(text.encode("ascii", "ignore")) - flaws, broken + flaws
-        letters, zeros = letters + len(text), zeros + text.count("\0")
-        control_codes += len(_CONTROL_CODE.findall(text))
-    data.seek(0)
+    with unpacking.opened(path) as data:
+        for text in codecs.iterdecode(iter(lambda: data.read(_BLOCK_LETTERS), b""), "utf-8", "surrogateescape"):
+            flaws = len(records.HALF_A_LETTER.findall(text))
+            sound, broken = sound + len(text) - len(text.encode("ascii", "ignore")) - flaws, broken + flaws
+            letters, zeros = letters + len(text), zeros + text.count("\0")
+            control_codes += len(_CONTROL_CODE.findall(text))
     is_surely_utf8 = not broken and sound > _MOST_LETTERS_BY_CHANCE
     if named.startswith(_WIDE) and (zeros or _has_many(control_codes, letters)) and not is_surely_utf8:
         return False
@@ -85,20 +73,30 @@ def _has_many(control_codes: int, letters: int) -> bool:
     return control_codes > max(1, _MOST_CONTROL_CODES * letters)
 
 
-def pieces(path: Path, encoding: str | None = None) -> Iterator[tuple[str, bool]]:
-    """A file's text in pieces, each with whether it ends a document. A file is one document, or in .jsonl a line is."""
+def pieces(path: Path, encoding: str | None = None, column: str = "text") -> Iterator[tuple[str, bool]]:
+    """A file's text in pieces, each with whether it ends a document. A record is one, and so is a plain file."""
+    if (kind := unpacking.suffix(path)) not in records.SUFFIXES and not records.is_binary(path):
+        return _plain_pieces(path, encoding)
+    return ((text, True) for text in records.documents(_values(path, kind, encoding, column), path, column))
+
+
+def _values(path: Path, kind: str, encoding: str | None, column: str) -> records.Values:
+    if kind in records.BINARY or records.is_binary(path):
+        yield from records.of_binary(path, column)
+        return
     with opened(path, encoding) as file:
-        if suffix(path) == ".jsonl":
-            for number, line in enumerate(file, 1):
-                if record := line.lstrip("\ufeff").strip():
-                    yield _text_of(record, f"{path}, line {number}"), True
-            return
+        lines = (_refuse_nul(line, f"{path}, line {number}") for number, line in enumerate(file, 1))
+        yield from (records.of_csv if kind in records.CSV else records.of_json)(lines, path, column)
+
+
+def _plain_pieces(path: Path, encoding: str | None) -> Iterator[tuple[str, bool]]:
+    with opened(path, encoding) as file:
         rest, letters, control_codes = "", 0, 0
         while block := file.read(_BLOCK_LETTERS):
             _refuse_nul(block, str(path))
             if file.encoding.startswith("utf-16"):
                 _refuse_narrow_text(block, path)
-            if not letters and suffix(path) not in SUFFIXES and _RECORD.match(block):
+            if not letters and unpacking.suffix(path) not in SUFFIXES and _RECORD.match(block):
                 raise JobError(f"{path} holds JSON: save it as .jsonl, or as .txt to train on it as it is")
             letters, control_codes = letters + len(block), control_codes + len(_CONTROL_CODE.findall(block))
             # Files that were joined have marks in their middle.
@@ -114,24 +112,14 @@ def pieces(path: Path, encoding: str | None = None) -> Iterator[tuple[str, bool]
         yield rest, True
 
 
-def _refuse_nul(text: str, place: str) -> None:
+def _refuse_nul(text: str, place: str) -> str:
     """UTF-16 with no mark, and an archive, can be valid UTF-8."""
     if "\0" in text:
         raise JobError(f"{place} has zero bytes: unpack it if it is an archive, and {_ADVICE}")
+    return text
 
 
 def _refuse_narrow_text(text: str, path: Path) -> None:
     """Any two letters of ASCII are one of UTF-16."""
     if any(_NARROW_WORDS.search(text.encode(order)) for order in ("utf-16-le", "utf-16-be")):
         raise JobError(f"{path} is read as UTF-16, and has text that is not: save all of it as UTF-8")
-
-
-def _text_of(record: str, place: str) -> str:
-    _refuse_nul(record, place)
-    try:
-        text, halves = _HALF_A_LETTER.subn("?", json.loads(record)["text"])
-    except (KeyError, TypeError, ValueError):
-        raise JobError(f'{place}: each line must be like {{"text": "..."}}') from None
-    if halves:
-        say(f"Note: {place} has half of a surrogate pair, which becomes a question mark.")
-    return text.replace("\r\n", "\n").replace("\r", "\n")

@@ -4,6 +4,7 @@ import hashlib
 import json
 import string
 from collections.abc import Sequence
+from itertools import chain, pairwise
 from typing import Any
 
 from ..errors import JobError
@@ -14,22 +15,32 @@ _MOST_UNKNOWN = 0.1
 """The share of the tokens that may stand for text which the tokenizer cannot spell."""
 _BROKEN_LETTER = "\ufffd"
 """What a letter is decoded as once it has lost some of its bytes."""
+_SAMPLE = "It's 12345.67 O'Clock:\tZoë  SAID\n\nﬁne, ½ Привет 你好 e\u0301."
+_SAMPLED_TOKENS = 20_000
 
 
 class Tokenizer:
     """Makes a token of each byte."""
 
-    separator: Sequence[int] = b"\n"
-    """What follows each document."""
+    start: Sequence[int] = ()
+    """What comes before each document."""
 
     def encode(self, pieces: list[str]) -> Sequence[Sequence[int]]:
         return [piece.encode() for piece in pieces]
+
+    def framed(self, ids: Sequence[int], ends: bool) -> Sequence[int]:
+        """The next piece's tokens, with those that belong around a document."""
+        return [*ids, *(b"\n" if ends else b"")]
 
     def finish(self) -> None:
         """Says what was not encoded as it was written, and raises if that is much."""
 
     def vocabulary(self, largest_token: int) -> str:
         """The same for two tokenizers only if their tokens up to this one stand for the same."""
+        return "bytes"
+
+    def hash(self) -> str:
+        """The same for two tokenizers only if they have the same tokens, and spell a long sample alike."""
         return "bytes"
 
 
@@ -50,7 +61,8 @@ class _Pretrained(Tokenizer):
         if len(loaded.get_vocab().keys() - set(loaded.all_special_tokens)) < 2:
             raise JobError(f"{name} has no tokenizer's files: save the tokenizer there too, or name its model")
         self._name, self._loaded = name, loaded
-        self.separator = [] if loaded.eos_token_id is None else [loaded.eos_token_id]
+        self.start, self._end = _template(loaded)
+        self._is_inside_a_document = False
         self._unknown_token = _unknown_token(loaded)
         self._letters, self._dropped_signs = set[str](), ""
         self._tokens = self._unknown = self._ends = 0
@@ -63,9 +75,24 @@ class _Pretrained(Tokenizer):
         if (unknown := self._unknown_token) is not None:
             spelled_out = text.count(loaded.convert_ids_to_tokens(unknown))
             self._unknown += sum(ids.count(unknown) for ids in encoded) - spelled_out
-        if self.separator:
+        if loaded.eos_token is not None:
             self._ends += text.count(loaded.eos_token)
         return encoded
+
+    def framed(self, ids: Sequence[int], ends: bool) -> Sequence[int]:
+        """A text may spell out its own start and end tokens. Those are not doubled."""
+        framed, start, end_token = list[int](), list(self.start), self._loaded.eos_token_id
+        cuts = [at + 1 for at, token in enumerate(ids) if token == end_token] if end_token in ids else []
+        for first, last in pairwise([0, *cuts, len(ids)]):
+            if part := list(ids[first:last]):
+                if not self._is_inside_a_document and part[: len(start)] != start:
+                    framed += start
+                framed += part
+                self._is_inside_a_document = part[-1] != end_token or start == [end_token]
+        if ends and self._is_inside_a_document:
+            framed += self._end
+            self._is_inside_a_document = False
+        return framed
 
     def finish(self) -> None:
         unknown = f"{self._unknown:,} of the {self._tokens:,} tokens stand for text that {self._name} cannot spell"
@@ -77,14 +104,22 @@ class _Pretrained(Tokenizer):
             say(f"Note: {self._name} drops {len(signs):,} kinds of sign, such as {signs[:20]!r}.")
         if self._ends:
             say(f"Note: the text has {self._loaded.eos_token} {self._ends:,} times, and each ends a document.")
-        if not self.separator:
+        if self.start:
+            say(f"Each document begins with {self._loaded.decode(self.start)}, as {self._name} has it.")
+        elif not self._end:
             say(f"Note: {self._name} has no end token, so nothing stands between two documents.")
 
     def vocabulary(self, largest_token: int) -> str:
         if largest_token < 256 and self._ids([string.printable]) == [list(string.printable.encode())]:
             return super().vocabulary(largest_token)
         tokens = sorted((token, text) for text, token in self._loaded.get_vocab().items() if token <= largest_token)
-        return hashlib.sha256(json.dumps(tokens).encode()).hexdigest()
+        return _digest(tokens)
+
+    def hash(self) -> str:
+        # Its files would not do, since each version of the library writes them in its own way.
+        tokens = sorted((token, text) for text, token in self._loaded.get_vocab().items())
+        sample = [_SAMPLE, *self._loaded.batch_decode([[token] for token, _ in tokens[:_SAMPLED_TOKENS]])]
+        return _digest([tokens, self._ids([" ".join(sample), "".join(sample)])])
 
     def _ids(self, pieces: list[str]) -> list[list[int]]:
         ids: list[list[int]] = self._loaded(pieces, add_special_tokens=False, verbose=False)["input_ids"]
@@ -101,6 +136,24 @@ class _Pretrained(Tokenizer):
                 raise JobError(f"{self._name} would drop every {letter!r}: use a tokenizer that suits the text")
             if not ids or _BROKEN_LETTER in back:
                 self._dropped_signs += letter
+
+
+def _digest(value: object) -> str:
+    return hashlib.sha256(json.dumps(value).encode()).hexdigest()
+
+
+def _template(loaded: Any) -> tuple[list[int], list[int]]:
+    """What the tokenizer puts before and after a text. The end token follows too, unless it is among those."""
+    specials = set(loaded.all_special_ids)
+    letters = (text for text, token in sorted(loaded.get_vocab().items()) if token not in specials and text.isalnum())
+    for text in chain(["a"], letters):
+        bare, whole = (loaded(text, add_special_tokens=adds)["input_ids"] for adds in (False, True))
+        for at in range(len(whole) if bare else 0):
+            if whole[at : at + len(bare)] == bare:
+                start, end = whole[:at], whole[at + len(bare) :]
+                has_end = loaded.eos_token_id in (None, *start, *end)
+                return start, end if has_end else [*end, loaded.eos_token_id]
+    return [], [] if loaded.eos_token_id is None else [loaded.eos_token_id]
 
 
 def _unknown_token(loaded: Any) -> int | None:

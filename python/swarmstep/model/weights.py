@@ -8,6 +8,7 @@ from torch import nn
 
 from ..errors import ModelMismatchError
 from . import base as bases
+from . import roles
 from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
 from .memory import shared_memory
 
@@ -21,8 +22,8 @@ def save_weights(model: nn.Module, path: str | os.PathLike[str], *, base: str | 
     """Writes a model's first weights for `swarmstep init`.
 
     The file is safetensors, and has every parameter and buffer. Its metadata says which are tied, which are averaged
-    (buffers that a forward pass may change) and which are fixed. It replaces a file that this function wrote, and
-    raises `FileExistsError` for any other.
+    (buffers that a forward pass may change) and which are fixed, and gives each one's role under Muon. It replaces a
+    file that this function wrote, and raises `FileExistsError` for any other.
 
     With `base`, which says where volunteers get the frozen parameters, the file has only a hash of those.
     """
@@ -44,6 +45,7 @@ def save_weights(model: nn.Module, path: str | os.PathLike[str], *, base: str | 
     trained = [name for name, slot in slots.items() if slot.kind == "parameter" and slot.tensor.requires_grad]
     changing = {*averaged, *trained}
     lists = {"tied": tied, "fixed": [name for name in slots if name not in changing], "averaged": averaged}
+    lists["roles"] = {name: role for name, role in roles.of_each(inventory).items() if name in slots}
     metadata = {f"swarmstep.{key}": json.dumps(names) for key, names in lists.items()}
     copies = {name: _copy_of(slot) for name, slot in slots.items()}
     save_file(copies, os.fspath(path), metadata | {"format": "pt", WRITER_KEY: "save_weights"})

@@ -9,6 +9,7 @@ use swarmstep_organiser::{
     with_owners,
 };
 use swarmstep_protocol::Charter;
+use swarmstep_tensor::Muon;
 
 /// A need of so much more memory is worth a warning.
 const NOTABLE_BYTES: u64 = 100_000_000;
@@ -21,7 +22,12 @@ fn daily_writes(charter: &Charter, volunteers: &Volunteers) -> u64 {
     volunteers.estimate(charter).daily_writes(charter.checkpoint_every.min(charter.longest_journal()))
 }
 
-pub(super) fn describe(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
+pub(super) fn describe(
+    out: &mut impl Write,
+    charter: &Charter,
+    volunteers: &Volunteers,
+    is_fine_tuning: bool,
+) -> io::Result<()> {
     writeln!(out, "\nOn a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:")?;
     estimate(out, charter, volunteers)?;
     writeln!(out, "Tell your volunteers. They can set caps with --max-upload and --max-monthly.")?;
@@ -52,8 +58,17 @@ pub(super) fn describe(out: &mut impl Write, charter: &Charter, volunteers: &Vol
             "\nFor a model of this size, `kind = \"muon\"` under [optimizer] is recommended. With it, expect:"
         )?;
         estimate(out, other, volunteers)?;
-        writeln!(out, "In a small trial its loss was 0.6% above AdamW's after as many epochs.")?;
-        writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
+        if is_fine_tuning {
+            writeln!(
+                out,
+                "To fine-tune with it, set `lr = {}`, and leave out `codec` and `checkpoint_every`.",
+                Muon::FINE_TUNING_RATE
+            )?;
+            writeln!(out, "It saves traffic, but has had only a short trial on trained weights.")?;
+        } else {
+            writeln!(out, "In a small trial from scratch its loss was 0.6% above AdamW's after as many epochs.")?;
+            writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
+        }
     }
     if let Some(budget) = volunteers.monthly_bytes {
         writeln!(out, "\nTo keep the mean volunteer within {} a month, if always on:", size(budget))?;
@@ -116,6 +131,10 @@ mod tests {
     }
 
     fn said(model: Model, checkpoint_every: u64, volunteers: Volunteers) -> String {
+        said_of(model, checkpoint_every, volunteers, false)
+    }
+
+    fn said_of(model: Model, checkpoint_every: u64, volunteers: Volunteers, is_fine_tuning: bool) -> String {
         let (name, initial_state, staleness, clauses) = Default::default();
         let charter = Charter {
             name,
@@ -132,7 +151,7 @@ mod tests {
             clauses,
         };
         let mut out = Vec::new();
-        describe(&mut out, &charter, &volunteers).unwrap();
+        describe(&mut out, &charter, &volunteers, is_fine_tuning).unwrap();
         String::from_utf8(out).unwrap()
     }
 
@@ -143,6 +162,13 @@ mod tests {
         assert!(own.contains("4.8 GB for a volunteer") && own.contains("wears an SSD"), "{own}");
         assert!(muon.contains("1.6 GB for a volunteer") && muon.contains("an epoch every"), "{muon}");
         assert!(!said(adamw(2), 10, Volunteers::default()).contains("muon"));
+    }
+
+    #[test]
+    fn the_rates_for_training_from_scratch_are_not_advised_for_trained_weights() {
+        let [random, trained] = [false, true].map(|it| said_of(adamw(95), 10, Volunteers::default(), it));
+        assert!(random.contains("leave out `lr`"), "{random}");
+        assert!(!trained.contains("leave out `lr`") && trained.contains("set `lr = 0.002`"), "{trained}");
     }
 
     #[test]

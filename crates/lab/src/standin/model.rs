@@ -1,7 +1,7 @@
 //! The stand-in's tensors, and what steps each.
 
 use swarmstep_protocol::Staleness;
-use swarmstep_tensor::{Decay, Lookahead, Model, Moments, Optimizer, ParameterGroup, Role, Schedule, Tensor};
+use swarmstep_tensor::{Decay, Lookahead, Model, Moments, Muon, Optimizer, ParameterGroup, Role, Schedule, Tensor};
 
 use super::network::Network;
 use crate::scenario::PaddingOptimizer;
@@ -56,6 +56,11 @@ pub(super) fn model(staleness: Staleness, padding: Padding) -> Model {
     Model::new(tensors, groups, SCHEDULE)
 }
 
+/// Its settings are in the charter's hash, from which a scenario's course follows, so they do not follow the defaults.
+fn padding_matrices() -> ParameterGroup {
+    ParameterGroup { optimizer: Optimizer::Muon(Muon { nesterov: 0.9, ..Muon::DEFAULT }), ..Role::MATRIX.group() }
+}
+
 fn groups(staleness: Staleness, padding: PaddingOptimizer) -> Vec<ParameterGroup> {
     let adamw = ParameterGroup::new(Optimizer::AdamW(Moments { beta1: 0.8, beta2: 0.98, epsilon: 1e-8 }));
     let network = match staleness {
@@ -73,7 +78,7 @@ fn groups(staleness: Staleness, padding: PaddingOptimizer) -> Vec<ParameterGroup
         PaddingOptimizer::Sgd => groups.push(ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 })),
         PaddingOptimizer::AdamW => groups.push(adamw),
         PaddingOptimizer::Lamb => groups.push(ParameterGroup::new(Optimizer::Lamb(Moments::default()))),
-        PaddingOptimizer::Muon => groups.extend([Role::Vector.group(), Role::Matrix.group()]),
+        PaddingOptimizer::Muon => groups.extend([Role::Vector.group(), padding_matrices()]),
     }
     groups
 }

@@ -8,6 +8,7 @@ use std::sync::OnceLock;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use swarmstep_protocol::Charter;
+use swarmstep_tensor::Role;
 use swarmstep_tensor::buffers::UNSAVED_PREFIX;
 use swarmstep_tensor::weights::Weights;
 use tempfile::TempDir;
@@ -42,14 +43,23 @@ pub(super) fn check(charter: &Charter) -> Result<(), Flaw> {
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Answer {
-    Prepared { description: String, rows: Option<u64> },
+    Prepared { description: String, rows: Option<u64>, tensors: Tensors },
     Refused { key: String, problem: String },
+}
+
+/// What the job's model says of its tensors, under each name that a file of weights may have for them.
+#[derive(Deserialize)]
+struct Tensors {
+    roles: BTreeMap<String, Role>,
+    /// Those that the job's loss gives no gradient.
+    unreached: Vec<String>,
 }
 
 pub(super) struct Job {
     /// For the charter.
     pub description: String,
     pub has_shards: bool,
+    tensors: Tensors,
     /// Whether the weights may have been saved from a model with another config.
     has_others_weights: bool,
     /// Holds the first weights, if the file names none.
@@ -57,8 +67,11 @@ pub(super) struct Job {
 }
 
 impl Job {
-    /// Takes out the tables that follow from a config, such as the rotary one, so that each volunteer builds the job's.
-    pub fn drop_stale_tables(&self, weights: &mut Weights) {
+    /// Adds what the job's model says of its tensors. Takes out the tables that follow from a config, such as the rotary
+    /// one, so that each volunteer builds the job's.
+    pub fn annotate(&self, weights: &mut Weights) {
+        weights.roles.extend(self.tensors.roles.clone());
+        weights.fixed.extend(self.tensors.unreached.iter().filter(|name| weights.tensors.contains_key(*name)).cloned());
         let is_kept = |name: &String| !(self.has_others_weights && name.starts_with(UNSAVED_PREFIX));
         weights.tensors.retain(|name, _| is_kept(name));
         weights.tied.retain(|name, _| is_kept(name));
@@ -87,10 +100,11 @@ pub(super) fn prepare(file: &mut File, folder: &Path, seed: u32) -> Result<Optio
     let request =
         json!({ "table": file.job, "folder": folder, "weights": wanted, "given_weights": given, "seed": seed });
     let answer = preparer(&request.to_string()).map_err(|problem| refusal("", problem))?;
-    let (description, rows) = match serde_json::from_str(&answer).map_err(|cause| refusal("", cause.to_string()))? {
-        Answer::Prepared { description, rows } => (description, rows),
-        Answer::Refused { key, problem } => return Err(refusal(&key, problem)),
-    };
+    let (description, rows, tensors) =
+        match serde_json::from_str(&answer).map_err(|cause| refusal("", cause.to_string()))? {
+            Answer::Prepared { description, rows, tensors } => (description, rows, tensors),
+            Answer::Refused { key, problem } => return Err(refusal(&key, problem)),
+        };
     if weights.exists() {
         file.weights = Spanned::new(span_of("model"), weights);
     }
@@ -103,6 +117,7 @@ pub(super) fn prepare(file: &mut File, folder: &Path, seed: u32) -> Result<Optio
     Ok(Some(Job {
         description,
         has_shards: rows.is_some(),
+        tensors,
         has_others_weights: rows.is_some() && given.is_some(),
         _scratch: scratch,
     }))

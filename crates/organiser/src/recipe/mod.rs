@@ -4,6 +4,7 @@ mod error;
 mod fingerprint;
 mod job;
 mod muon;
+mod origin;
 mod published;
 mod resume;
 mod settings;
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use swarmstep_protocol::{Charter, Clauses, Manifest, PeerKey, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Feedback, Fixed, Model, ModelError, Optimizer, StepsBefore, buffers};
+use swarmstep_tensor::{Chunk, Feedback, Fixed, Model, ModelError, Muon, Optimizer, StepsBefore, buffers};
 use swarmstep_tensor::{Codec, Stage, weights::Weights};
 use toml::Spanned;
 
@@ -46,6 +47,10 @@ pub struct Recipe {
     pub differences: Vec<String>,
     /// The tensors that are not trained only because the file of weights says so.
     pub fixed_by_weights: Vec<String>,
+    /// Whether it begins from trained weights, which need lower rates.
+    pub is_fine_tuning: bool,
+    /// How many tensors' roles under Muon are only guessed from their names and shapes.
+    pub guessed_roles: usize,
     /// What the organiser expects of them.
     pub volunteers: Volunteers,
 }
@@ -158,7 +163,6 @@ impl Recipe {
         let suits = |codec: &Codec| file.optimizer.is_muon() || !matches!(codec, Codec::Fitted { .. });
         let codec = checked(file.codec.as_ref(), "codec", "another, unless `kind` is \"muon\"", suits)?;
         let volunteers = file.volunteers.resolve()?;
-        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
 
         let path = folder.join(file.weights.get_ref());
         let in_weights = |flaw| Mistake::at(&file.weights, flaw);
@@ -171,7 +175,10 @@ impl Recipe {
         if let Some(name) = weights.lacks.take() {
             return Err(in_weights(Flaw::OnlyAnAdapter(name)));
         }
-        job.iter().for_each(|job| job.drop_stale_tables(&mut weights));
+        job.iter().for_each(|job| job.annotate(&mut weights));
+        let origin = origin::Origin::of(&weights, file.job.contains_key("model"));
+        file.optimizer.suit(origin, job.as_ref().is_some_and(|job| job.has_shards));
+        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
             tensors::sort(&file, &weights, &aliases)?;
@@ -183,7 +190,9 @@ impl Recipe {
             let new = if file.optimizer.is_muon() { Model::in_shard_order } else { Model::new };
             new(tensors, groups, schedule).with_fixed(fixed.clone())
         };
-        let with_muon = |feedback| muon::regroup(&file.optimizer, &file.group, trained.clone(), feedback).map(lay_out);
+        let (roles, guessed_roles) = muon::roles(&trained, &weights.roles);
+        let with_muon =
+            |feedback| muon::regroup(&file.optimizer, &file.group, trained.clone(), &roles, feedback).map(lay_out);
         let mut model = match file.optimizer.is_muon() {
             true => with_muon(Feedback::DEFAULT)?,
             false => lay_out((trained.clone(), groups)),
@@ -266,6 +275,8 @@ impl Recipe {
             schedule_reached,
             differences,
             fixed_by_weights,
+            is_fine_tuning: origin.needs(Muon::FINE_TUNING_RATE),
+            guessed_roles,
             volunteers,
         })
     }

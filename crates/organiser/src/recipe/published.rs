@@ -33,11 +33,10 @@ pub(super) fn is_constant(name: &str, Values { dtype, shape, bytes }: &Values) -
 ///
 /// Equal values alone would not do, since layers that are cloned from one begin equal and then part.
 pub(super) fn ties(tensors: &BTreeMap<String, Values>) -> BTreeMap<String, String> {
-    let is_varied = |Values { dtype, bytes, .. }: &Values| bytes.chunks(dtype.bytes()).any(|it| !bytes.starts_with(it));
     let mut ties = BTreeMap::new();
     for (alias, values) in tensors.iter().filter(|(_, values)| values.shape.len() == 2) {
         let is_head = HEADS.iter().any(|ending| alias.ends_with(ending));
-        if !(is_head || alias.ends_with("embed_tokens.weight")) || !is_varied(values) {
+        if !(is_head || alias.ends_with("embed_tokens.weight")) || !values.is_varied() {
             continue;
         }
         let equals =

@@ -8,7 +8,8 @@ use toml::Spanned;
 
 use super::error::{Flaw, Mistake, checked};
 use super::muon::Rule;
-use crate::Volunteers;
+use super::origin::Origin;
+use crate::{ADAMW_FINE_TUNING_RATE, Volunteers};
 
 const DEFAULT_RATE: f64 = 1e-3;
 const DEFAULT_ADAM_WEIGHT_DECAY: f64 = 0.01;
@@ -38,6 +39,9 @@ pub(super) struct OptimizerTable {
     // was not measured. See journal/first-weights-and-export.md.
     #[serde(default)]
     pub reset: bool,
+    /// No key: the `lr` that is left out, where that is not the usual one.
+    #[serde(skip)]
+    fine_tuning_rate: Option<f64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -157,7 +161,18 @@ impl OptimizerTable {
     }
 
     pub fn peak_rate(&self) -> f64 {
-        self.lr.as_ref().map_or(if self.is_muon() { Muon::DEFAULT_RATE } else { DEFAULT_RATE }, |rate| *rate.get_ref())
+        let usual = if self.is_muon() { Muon::DEFAULT_RATE } else { DEFAULT_RATE };
+        self.lr.as_ref().map_or(self.fine_tuning_rate.unwrap_or(usual), |rate| *rate.get_ref())
+    }
+
+    /// Lowers the default rate for trained weights. With a loop of the organiser's own, AdamW's stays PyTorch's.
+    pub fn suit(&mut self, origin: Origin, is_language_model: bool) {
+        let rate = match self.kind {
+            Kind::Muon => Some(Muon::FINE_TUNING_RATE),
+            Kind::AdamW if is_language_model => Some(ADAMW_FINE_TUNING_RATE),
+            _ => None,
+        };
+        self.fine_tuning_rate = rate.filter(|&rate| origin.needs(rate));
     }
 
     fn group(&self, staleness: Staleness) -> Result<Option<ParameterGroup>, Mistake> {

@@ -4,7 +4,7 @@
 //! whose [peak](Coded::peak) is over its limit, and replicas clamp each value. An owner keeps within both by itself.
 
 use super::{Shard, StepOrder};
-use crate::{Chunk, Coded, Format, Hash, Model, Optimizer, ParameterGroup, StepError, Tensor};
+use crate::{Chunk, Coded, Format, Hash, Model, ParameterGroup, StepError, Tensor};
 
 /// One value may be this many times the largest root mean square.
 const PEAK_OVER_RMS: f64 = 4.0;
@@ -14,10 +14,10 @@ const MARGIN: f32 = 0.97;
 impl ParameterGroup {
     /// The root mean square of a full step of one of its tensors, when the schedule's rate is 1.
     pub(super) fn step_unit(&self, tensor: &Tensor) -> f64 {
-        let (rows, width) = tensor.as_matrix();
-        match self.optimizer {
-            Optimizer::Muon(muon) => self.rate_scale / (if muon.transposed { rows } else { width } as f64).sqrt(),
-            _ => self.rate_scale,
+        let [rows, width] = self.optimizer.matrix_in(tensor);
+        match self.optimizer.muon() {
+            Some(muon) => self.rate_scale / (if muon.transposed { rows } else { width } as f64).sqrt(),
+            None => self.rate_scale,
         }
     }
 }

@@ -8,11 +8,12 @@ mod defaults;
 mod direction;
 mod limit;
 mod newton_schulz;
+mod role;
 mod settings;
 mod shard;
 
-pub use self::defaults::Role;
 use self::direction::Averages;
+pub use self::role::{Matrices, Role};
 pub use self::settings::{Feedback, Muon, OwnersAdam};
 pub use self::shard::Shard;
 use crate::{Chunk, Clip, Coded, Format, Model, StepError};

@@ -13,7 +13,7 @@ use crate::{Feedback, Model, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedu
 
 /// A shard of several matrices is long from this many chunks on.
 const LONG_SHARD_CHUNKS: u64 = 8;
-/// Tensors that can be cut anywhere are cut into shards of about this share of the model.
+/// Stacks of small matrices, and tensors that can be cut anywhere, are cut into shards of about this share of the model.
 const SHARDS_IN_A_MODEL: u64 = 400;
 /// Chunks are whole blocks of the codes, unless that makes shards long.
 const CHUNK_LEN_UNIT: usize = 256;
@@ -30,7 +30,7 @@ pub struct Shard {
     pub(super) pieces: Vec<Piece>,
 }
 
-/// What a shard has of one trained tensor.
+/// What a shard has of one trained tensor, or of one matrix in a stack.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Piece {
     /// Its place among the shard's values.
@@ -96,8 +96,7 @@ impl Model {
     /// As [`new`](Self::new), but with the order of trained tensors and the length of chunks that give small shards.
     pub fn in_shard_order(mut tensors: Vec<Tensor>, groups: Vec<ParameterGroup>, schedule: Schedule) -> Self {
         let usual = Self::new(tensors.clone(), groups.clone(), schedule);
-        let is_matrix =
-            |tensor: &Tensor| groups.get(tensor.group).is_some_and(|it| matches!(it.optimizer, Optimizer::Muon(_)));
+        let is_matrix = |tensor: &Tensor| groups.get(tensor.group).is_some_and(|it| it.optimizer.muon().is_some());
         let sizes: Vec<u64> = tensors.iter().filter(|tensor| is_matrix(tensor)).map(Tensor::parameters).collect();
         let is_odd = |size: u64, chunk_len: usize| !size.is_multiple_of(chunk_len as u64);
         // A few small matrices of odd sizes are no reason for shorter chunks.
@@ -131,7 +130,7 @@ impl Model {
         let chunk_len = self.chunk_len() as u64;
         let mut shards: Vec<Shard> =
             cuts.windows(2).map(|cut| Shard { chunks: cut[0] as u32..cut[1] as u32, pieces: Vec::new() }).collect();
-        for (tensor, values) in self.trained_spans() {
+        for (tensor, values) in self.trained_spans().flat_map(|(tensor, values)| self.unstacked(tensor, values)) {
             let first = cuts.partition_point(|cut| cut * chunk_len <= values.start) - 1;
             for at in (first..shards.len()).take_while(|&at| cuts[at] * chunk_len < values.end) {
                 let base = cuts[at] * chunk_len;
@@ -139,8 +138,8 @@ impl Model {
                 let group = self.groups()[tensor.group];
                 let rule = match group.optimizer {
                     Optimizer::OwnersAdam(adam) => Rule::Adam(adam),
-                    Optimizer::Muon(muon) => {
-                        let width = tensor.as_matrix().1;
+                    Optimizer::Muon(muon) | Optimizer::StackedMuon(muon, _) => {
+                        let [_, width] = group.optimizer.matrix_in(tensor);
                         let skip = (start - values.start) % width;
                         let count = (skip + end - start).div_ceil(width) as usize;
                         Rule::Muon(muon, Rows { count, width: width as usize, skip: skip as usize })
@@ -157,9 +156,15 @@ impl Model {
     /// The chunk at which each shard begins, and then the number of chunks.
     fn shard_cuts(&self, may_cut_matrices: bool) -> Vec<u64> {
         let (chunk_len, chunks) = (self.chunk_len() as u64, u64::from(self.gradient_chunks()));
-        let mut cuts = vec![0];
+        let (mut cuts, usual_chunks) = (vec![0], chunks.div_ceil(SHARDS_IN_A_MODEL));
         for (tensor, values) in self.trained_spans() {
-            if matches!(self.groups()[tensor.group].optimizer, Optimizer::Muon(_)) {
+            if self.groups()[tensor.group].optimizer.muon().is_some() {
+                let ends = self.unstacked(tensor, values.clone()).map(|(_, matrix)| matrix.end);
+                for end in ends.filter(|&end| end < values.end && end.is_multiple_of(chunk_len)) {
+                    if end / chunk_len >= cuts[cuts.len() - 1] + usual_chunks {
+                        cuts.push(end / chunk_len);
+                    }
+                }
                 let nearest = (values.end + chunk_len / 2) / chunk_len;
                 let is_long = nearest >= cuts[cuts.len() - 1] + LONG_SHARD_CHUNKS;
                 if values.end.is_multiple_of(chunk_len) || may_cut_matrices && is_long {
@@ -167,12 +172,18 @@ impl Model {
                 }
             } else {
                 let inside = values.start.div_ceil(chunk_len)..=values.end / chunk_len;
-                cuts.extend(inside.step_by(chunks.div_ceil(SHARDS_IN_A_MODEL) as usize));
+                cuts.extend(inside.step_by(usual_chunks as usize));
             }
         }
         cuts.extend(self.trained_values().div_ceil(chunk_len)..=chunks);
         cuts.dedup();
         cuts
+    }
+
+    /// The place of each matrix in a stack that is at `values`. Any other tensor is in one piece.
+    fn unstacked<'a>(&self, tensor: &'a Tensor, values: Range<u64>) -> impl Iterator<Item = (&'a Tensor, Range<u64>)> {
+        let [rows, width] = self.groups()[tensor.group].optimizer.matrix_in(tensor);
+        values.step_by((rows * width) as usize).map(move |start| (tensor, start..start + rows * width))
     }
 
     /// Each trained tensor that has values, with their place in a gradient.

@@ -1,0 +1,142 @@
+"""The documents in one column of a data set's file: JSON, CSV, Parquet or Arrow."""
+
+import csv
+import json
+import re
+from collections.abc import Iterable, Iterator
+from itertools import chain
+from pathlib import Path
+from typing import Any
+
+from ..errors import JobError
+from . import extras
+from .terminal import first_line, say
+
+JSON_LINES, JSON, CSV, BINARY = (".jsonl", ".ndjson"), (".json",), (".csv", ".tsv"), (".parquet", ".arrow")
+SUFFIXES = (*JSON_LINES, *JSON, *CSV, *BINARY)
+HALF_A_LETTER = re.compile("[\ud800-\udfff]")
+_PARQUET_MARK, _ARROW_FILE_MARK = b"PAR1\x15", b"ARROW1\0\0"
+_ROWS_AT_ONCE = 256
+_READ_AHEAD_BYTES = 1 << 20
+_LONGEST_FIELD = 2**31 - 1
+_MOST_COLUMNS_NAMED = 12
+
+Values = Iterator[tuple[Any, str]]
+"""Each value in the column, with its place for messages."""
+
+
+def documents(values: Values, path: Path, column: str) -> Iterator[str]:
+    nulls = 0
+    for value, place in values:
+        if value is None:
+            nulls += 1
+            continue
+        if not isinstance(value, str):
+            raise JobError(f'{place}: "{column}" is no text, but {value!r:.40}: name another --column')
+        text, halves = HALF_A_LETTER.subn("?", value)
+        if halves:
+            say(f"Note: {place} has half of a surrogate pair, which becomes a question mark.")
+        yield text.replace("\r\n", "\n").replace("\r", "\n")
+    if nulls:
+        say(f'Note: "{column}" has no value in {nulls:,} rows of {path}, which are left out.')
+
+
+def is_binary(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return path.suffix.lower() in BINARY or file.read(8).startswith((_PARQUET_MARK, _ARROW_FILE_MARK))
+
+
+def of_binary(path: Path, column: str) -> Values:
+    arrow = extras.pyarrow()
+    try:
+        with path.open("rb") as file:
+            start = file.peek(8)
+            if start.startswith(_PARQUET_MARK) or path.suffix.lower() == ".parquet":
+                table = arrow.parquet.ParquetFile(file, buffer_size=_READ_AHEAD_BYTES, pre_buffer=False)
+                schema, batches = table.schema_arrow, table.iter_batches(_ROWS_AT_ONCE, columns=[column])
+            elif start.startswith(_ARROW_FILE_MARK):
+                table = arrow.ipc.open_file(file)
+                schema, batches = table.schema, map(table.get_batch, range(table.num_record_batches))
+            else:
+                batches = arrow.ipc.open_stream(file)
+                schema = batches.schema
+            if column not in schema.names:
+                raise _no_column(str(path), column, schema.names)
+            for number, value in enumerate(chain.from_iterable(it[column].to_pylist() for it in batches), 1):
+                yield value, f"{path}, row {number}"
+    except (OSError, UnicodeError, arrow.ArrowException) as error:
+        raise JobError(f"cannot read {path}, which may be damaged or cut short: {first_line(error)}") from error
+
+
+def of_json(lines: Iterator[str], path: Path, column: str) -> Values:
+    """Either a record in each line, or all of them in one array."""
+    numbered = ((number, line.lstrip("\ufeff")) for number, line in enumerate(lines, 1))
+    is_first = True
+    for number, line in numbered:
+        if not line.strip():
+            continue
+        try:
+            records, place = json.loads(line), f"{path}, line {number}"
+        except ValueError as error:
+            # Only a first line may begin something that is spread over several.
+            if not is_first or not re.match(r"\s*(\[|\{\s*$)", line):
+                raise _no_json(path, number, error) from None
+            try:
+                records, place = json.loads("".join([line, *(more for _, more in numbered)])), str(path)
+            except json.JSONDecodeError as error:
+                raise _no_json(path, number + error.lineno - 1, error) from None
+        is_first = False
+        if isinstance(records, list):
+            yield from (_field(it, f"{place}, record {at}", column) for at, it in enumerate(records, 1))
+        else:
+            yield _field(records, place, column)
+
+
+def of_csv(lines: Iterator[str], path: Path, column: str) -> Values:
+    """The first line names the columns. The delimiter is the one that makes `column` one of them."""
+    csv.field_size_limit(_LONGEST_FIELD)
+    header = next((line for line in lines if line.strip()), "")
+    names = {it: next(csv.reader([header], delimiter=it, skipinitialspace=True), []) for it in ",\t;|"}
+    places = {it: _place_among(columns, column) for it, columns in names.items()}
+    usual = "\t" if ".tsv" in path.name.lower() else ","
+    delimiter = max(names, key=lambda it: (places[it] is not None, len(names[it]), it == usual))
+    if (at := places[delimiter]) is None:
+        raise _no_column(str(path), column, names[delimiter])
+    columns = names[delimiter]
+    rows = csv.reader(lines, delimiter=delimiter, skipinitialspace=f"{delimiter} " in header, strict=True)
+    try:
+        for number, row in enumerate(rows, 2):
+            if not any(map(str.strip, row)) or row == columns:
+                continue
+            if len(row) <= at or any(row[len(columns) :]):
+                raise csv.Error(f"row {number} has {len(row)} fields, and the header {len(columns)}")
+            yield row[at] or None, f"{path}, row {number}"
+    except csv.Error as error:
+        raise JobError(f"{path}, line {rows.line_num + 1}: {error}. Put its text in double quotes") from error
+
+
+def _place_among(columns: list[str], column: str) -> int | None:
+    """People type a spreadsheet's header in either case."""
+    alike = [at for at, name in enumerate(columns) if name.strip().casefold() == column.casefold()]
+    return columns.index(column) if column in columns else next(iter(alike), None)
+
+
+def _field(record: Any, place: str, column: str) -> tuple[Any, str]:
+    if not isinstance(record, dict):
+        raise JobError(f'{place}: each record must be like {{"{column}": "..."}}')
+    if column not in record:
+        raise _no_column(place, column, record)
+    return record[column], place
+
+
+def _no_column(place: str, column: str, others: Iterable[str]) -> JobError:
+    named = ", ".join(f'"{name:.40}"' for name in list(others)[:_MOST_COLUMNS_NAMED])
+    return JobError(f'{place} has no "{column}", but {named or "nothing"}: name the one with the text by --column')
+
+
+def _no_json(path: Path, line: int, error: ValueError) -> JobError:
+    return JobError(
+        f"{path}, line {line} is no JSON ({getattr(error, 'msg', error)}): mend it, or fetch the file again"
+    )

@@ -1,0 +1,76 @@
+"""`train` finds the card and the memory that it can really use. Stand-ins play the cards."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from swarmstep.jobs import machine, models
+
+
+def with_cards(monkeypatch, **memory):
+    for kind in "cuda", "xpu":
+        sizes = memory.get(kind, [])
+        monkeypatch.setattr(f"torch.{kind}.is_available", lambda sizes=sizes: bool(sizes))
+        monkeypatch.setattr(f"torch.{kind}.device_count", sizes.__len__)
+        cards = [SimpleNamespace(total_memory=it) for it in sizes]
+        monkeypatch.setattr(f"torch.{kind}.get_device_properties", cards.__getitem__)
+    monkeypatch.setattr("torch.backends.mps.is_available", lambda: False)
+
+
+@pytest.mark.parametrize(
+    ("usable", "chosen"),
+    [(["cuda:0", "cuda:1"], "cuda:1"), (["cuda:0", "xpu:0"], "cuda:0"), (["xpu:0"], "xpu:0"), ([], "cpu")],
+)
+def test_the_largest_card_that_pytorch_can_use_is_taken(monkeypatch, capsys, usable, chosen):
+    with_cards(monkeypatch, cuda=[8, 24], xpu=[16])
+    monkeypatch.setattr(machine, "_problem_with", lambda card: None if card in usable else "no kernel image")
+    assert str(machine.find_device(None)) == chosen
+    assert ("cuda:1 (no kernel image)" in capsys.readouterr().err) == (chosen != "cuda:1")
+
+
+def test_a_build_for_the_processor_says_why_it_leaves_the_card_idle(monkeypatch, capsys):
+    with_cards(monkeypatch)
+    monkeypatch.setattr(machine.os, "environ", {})
+    monkeypatch.setattr(torch.version, "cuda", None)
+    for program, says_so in (None, False), ("nvidia-smi", True):
+        monkeypatch.setattr(machine.shutil, "which", lambda name, program=program: name == program)
+        assert machine.find_device(None).type == "cpu"
+        assert ("built for the processor only" in capsys.readouterr().err) == says_so
+
+
+@pytest.mark.parametrize(
+    ("own", "file"),
+    [
+        ("0::/", "memory.max"),
+        ("0::/user.slice/swarmstep.service", "user.slice/swarmstep.service/memory.max"),
+        ("0::/user.slice/swarmstep.service", "user.slice/memory.high"),
+        ("5:cpu:/other\n4:memory:/docker/a", "memory/docker/a/memory.limit_in_bytes"),
+    ],
+)
+def test_the_limit_of_any_cgroup_above_the_process_counts(tmp_path, monkeypatch, own, file):
+    for name, text in {"own": own, "user.slice/memory.max": "max", file: "3000000\n"}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    monkeypatch.setattr(machine, "_OWN_CGROUPS", tmp_path / "own")
+    monkeypatch.setattr(machine, "_CGROUPS", tmp_path)
+    monkeypatch.setattr(machine.psutil.Process, "memory_info", lambda _: SimpleNamespace(rss=1_000_000))
+    assert machine.free_bytes(torch.device("cpu")) == 2_000_000
+
+
+def test_autocasts_copy_of_the_weights_is_counted_once_for_a_batch(monkeypatch):
+    sizes = {"vocab_size": 64, "hidden_size": 256, "intermediate_size": 1024, "num_attention_heads": 4}
+    model = models.build(models.configure(sizes | {"model_type": "llama", "num_hidden_layers": 1}))
+    monkeypatch.setattr(machine, "_autocast", lambda _: torch.autocast("cpu", torch.bfloat16))
+    monkeypatch.setattr(machine, "_seconds", lambda *_: 0.0)
+    needed = machine._saved_bytes(model, torch.ones(16, 8, dtype=torch.int64))
+    assert machine.find_batch_size(model, 8, 3 * needed, 4096) == 16
+
+
+def test_every_device_has_its_own_way_to_run_out_of_memory():
+    errors = [
+        torch.OutOfMemoryError(),
+        MemoryError(),
+        RuntimeError("MPS backend out of memory"),
+        RuntimeError("shapes"),
+    ]
+    assert list(map(machine.is_out_of_memory, errors)) == [True, True, True, False]
