@@ -69,6 +69,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [one-peer-a-machine](one-peer-a-machine.md) | the ranks of a `torch.distributed` job as one peer |
 | [one-command](one-command.md) | a job in the charter, and shards of which a peer needs few |
+| [roles-from-modules](roles-from-modules.md) | Muon on stacked experts, and asking the model what each tensor is |
+| [rates-for-trained-weights](rates-for-trained-weights.md) | defaults and advice for a run that fine-tunes |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
 | [graphics-cards](graphics-cards.md) | a sum that stays on the device, and a step that does not wait for it |
 | [checking-rows](checking-rows.md) | every drawn row checked against a fingerprint that shows none, or against other trainers' rows |

@@ -233,6 +233,12 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 705](wrong-705-short-steps-loss-too-high.md) | a short step's loss was scaled up though it was the mean | fixed |
 | [WRONG 1140](wrong-1140-quorum-goes-back-for-one-peer.md) | a quorum gave up an anchored epoch for one peer's round on the seal before | fixed |
 | [WRONG 742](wrong-742-part-delivers-an-unpasted-amendment.md) | naming a part of an amendment that was never pasted delivers all of it | fixed |
+| [WRONG 1040](wrong-1040-muon-flattens-experts.md) | Muon took a mixture's stacked experts for one matrix | fixed |
+| [WRONG 1041](wrong-1041-no-balancing-loss.md) | a job left out its config's balancing loss | fixed |
+| [WRONG 1042](wrong-1042-no-start-token.md) | shards lacked the start token | fixed |
+| [WRONG 1043](wrong-1043-data-sets-misread.md) | `shard` took in test splits, cards and Git LFS pointers | fixed |
+| [WRONG 1044](wrong-1044-scratch-rates-for-trained-weights.md) | `init` advised rates that spoil trained weights | fixed |
+| [WRONG 1045](wrong-1045-held-out-tokenizer.md) | `--held-out` compared tokenizers by their names | fixed |
 
 ## Security holes
 
@@ -374,6 +380,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 1142](hang-1142-voters-split-between-hidden-leaders.md) | with the only server's disk full, the voters could not agree on a leader | fixed |
 | [HANG 740](hang-740-cut-answer-wastes-a-signature.md) | a terminal cuts `sign`'s answer short, and the signature is wasted | fixed |
 | [HANG 743](hang-743-newest-export-with-one-dialable-voter.md) | `export --newest` fails in a quick run with one dialable voter | fixed |
+| [HANG 1046](hang-1046-source-serves-a-page.md) | `init` signed a source that serves a web page | fixed |
 
 ## Other broken promises
 

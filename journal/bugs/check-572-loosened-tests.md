@@ -13,7 +13,7 @@ A reading of [the changed tests](../changed-tests.md) at 31daad28 found fifteen 
 | `epochs_close_on_time_though_keepers_keep_dropping_out` | The simulator charges the step its measured cost, and it passes |
 | `an_owner_that_vanishes_among_thin_uplinks…` | Its sixth play may replace no live owner either, and it passes |
 | `peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted` | The first bound of 11 s is an expected failure. All are seated 4.6 s after the restart, and report to the leader, which proposes its anchor only 8 s later |
-| `what_a_code_leaves_out_is_sent_later` | With the defaults and 100 steps it is an expected failure, `nor_is_it_over_that_bound_after_a_hundred_steps` |
+| `what_a_code_leaves_out_is_sent_later` | With the defaults and 100 steps it is `nor_is_it_over_that_bound_after_a_hundred_steps`, which passes since Nesterov's share is the momentum |
 
 ## What is left
 
