@@ -1,4 +1,4 @@
-"""What the three programs share: their options, and the model and the text of ../huggingface."""
+"""What the two programs share: their options, and the model and the text of ../huggingface."""
 
 import argparse
 from pathlib import Path

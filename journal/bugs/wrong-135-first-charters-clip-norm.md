@@ -16,4 +16,4 @@ Each turn has the limit that is in force. `run` still describes the start, as it
 
 ## Tests
 
-`test_a_loop_that_clips_is_warned_once_the_run_has_ceased_to` in `python/tests/test_amendments.py`.
+`test_a_loop_that_clips_is_warned_once_the_run_has_ceased_to` in `python/tests/test_users_parts.py`.

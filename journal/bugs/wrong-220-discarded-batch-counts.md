@@ -16,4 +16,4 @@ Passes that were cleared lose their loss, and their batch unless it has had anot
 
 ## Tests
 
-`test_a_batch_whose_gradient_the_loop_throws_away_does_not_count` in `python/tests/test_frameworks.py`.
+`test_a_batch_whose_gradient_the_loop_throws_away_does_not_count`, at c82c81d5. Only the connector for accelerate had this bug, and it is gone.

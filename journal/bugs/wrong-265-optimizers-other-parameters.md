@@ -16,7 +16,7 @@ All three connectors refuse an optimizer that has a parameter outside the model,
 
 ## Tests
 
-`python/tests/test_users_parts.py`, `test_an_optimizer_that_would_train_other_parameters_or_train_alone_is_refused`.
+`python/tests/test_users_parts.py`, `test_an_optimizer_that_would_learn_something_else_is_refused`.
 
 ## Cost, and what is left
 

@@ -16,7 +16,7 @@ The run's optimizer takes the user's place, and only their parameters were compa
 
 ## Tests
 
-`test_an_optimizer_that_maximizes_or_holds_a_group_still_or_has_a_hook_is_refused`, in `python/tests/test_users_parts.py`.
+`test_an_optimizer_that_would_learn_something_else_is_refused`, in `python/tests/test_users_parts.py`.
 
 ## Cost, and what is left
 

@@ -74,18 +74,19 @@ def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboar
     assert points[-1].value < points[0].value - 0.1
 
 
-@pytest.mark.parametrize("framework", ["trainer", "accelerate", "lightning"])
+@pytest.mark.parametrize("framework", ["trainer", "lightning"])
 def test_three_volunteers_who_use_a_framework_all_count_and_agree(office, corpus, framework):
-    """They start together once all have joined, or one might finish alone."""
+    """They start together once all have joined and checked their loss, or one might finish alone."""
     invitation = organise(office, "huggingface", ["--text", corpus], 1)
     code = f"""
-        import runpy, swarmstep.frameworks.loaders as loaders
-        first_pass = loaders.Loader.__iter__
-        def wait(loader):
-            loaders.Loader.__iter__ = first_pass
+        import runpy
+        from swarmstep.frameworks.feed import Feed
+        find_count = Feed._find_count
+        def wait(*given):
+            learner = find_count(*given)
             print("\\nready"), input()
-            yield from first_pass(loader)
-        loaders.Loader.__iter__ = wait
+            return learner
+        Feed._find_count = wait
         sys.argv[1:] = ["{invitation}", "--text={corpus}", "--epochs={4 * EPOCHS}", "--folder=" + input()]
         runpy.run_module("examples.frameworks.with_{framework}")
     """

@@ -1,19 +1,17 @@
-"""transformers' Trainer, accelerate and Lightning, used as their own guides say, train as one process would."""
+"""transformers' Trainer and Lightning, used as their own guides say, train as one process would."""
 
 import copy
 from dataclasses import dataclass, field
 
 import lightning
 import pytest
-import swarmstep
 import torch
 import transformers
 from accelerate.state import AcceleratorState, GradientState
 from runs import ON_LOOPBACK
-from swarmstep.frameworks.accelerate import Accelerator
 from swarmstep.frameworks.lightning import Trainer as LightningTrainer
 from swarmstep.frameworks.transformers import Trainer
-from torch.utils.data import DataLoader, SubsetRandomSampler
+from torch.utils.data import DataLoader
 
 pytestmark = pytest.mark.filterwarnings("error:.*(restored|dropped|no effect)")
 
@@ -28,6 +26,10 @@ BATCH, TARGET = 4, 24
 def llama():
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 1}
     return transformers.LlamaForCausalLM(transformers.LlamaConfig(vocab_size=16, use_cache=False, **sizes))
+
+
+def mean_and_tokens(model, batch):
+    return model(**batch).loss, (batch["labels"][:, 1:] != -100).sum()
 
 
 @dataclass
@@ -82,36 +84,6 @@ def with_trainer(job):
     return trainer.swarm
 
 
-def with_accelerate(job):
-    precision = "bf16" if job.precision == "bf16" else "no"
-    accelerator = Accelerator(
-        cpu=True, gradient_accumulation_steps=job.accumulation, mixed_precision=precision, peer=job.peer
-    )
-    accelerator.scaler = job.scaler()
-    optimizer = torch.optim.AdamW(job.model.parameters())
-    scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
-    model, optimizer, loader, scheduler = accelerator.prepare(job.model, optimizer, job.loader(), scheduler)
-    batches = loader
-    if job.resumes:
-        accelerator.load_state(job.out)
-        batches = accelerator.skip_first_batches(loader, len(job.rates) * job.accumulation)
-    while len(job.rates) < job.steps:
-        for batch in batches:
-            with accelerator.accumulate(model):
-                accelerator.backward(model(**batch).loss)
-                if accelerator.sync_gradients:
-                    accelerator.clip_grad_norm_(model.parameters(), 1.0)
-                    job.rates += scheduler.get_last_lr()
-                optimizer.step()
-                scheduler.step()
-                optimizer.zero_grad()
-            if len(job.rates) == job.steps:
-                break
-        batches = loader
-    accelerator.save_state(job.out)
-    return accelerator.swarm
-
-
 class Module(lightning.LightningModule):
     def __init__(self, job, left_out=()):
         super().__init__()
@@ -120,8 +92,9 @@ class Module(lightning.LightningModule):
     def training_step(self, batch, index):
         return None if index in self.left_out else self.llama(**batch).loss
 
-    def on_before_optimizer_step(self, _):
-        self.rates += self.lr_schedulers().get_last_lr()
+    def on_train_batch_start(self, _, index):
+        if (index + 1) % self.trainer.accumulate_grad_batches == 0:
+            self.rates += self.lr_schedulers().get_last_lr()
 
     def configure_optimizers(self):
         optimizer = torch.optim.AdamW(self.parameters())
@@ -148,7 +121,7 @@ def with_lightning(job, left_out=()):
     return trainer.swarm
 
 
-FRAMEWORKS = [with_trainer, with_accelerate, with_lightning]
+FRAMEWORKS = [with_trainer, with_lightning]
 
 
 def begin(office):
@@ -190,12 +163,11 @@ def test_every_batch_counts_by_its_tokens_and_the_loss_and_the_rate_are_the_runs
 def test_a_job_that_resumes_goes_on_counting_its_steps_with_the_weights_that_the_swarm_has_by_then(office, framework):
     original = begin(office)
     epochs = (before := Job(office, 6, 2)).run(framework)
-    with office.first(model := llama()) as other:
-        state, batches = other.state_hash, iter(other.sampler(DATA, TARGET))
-        while other.state_hash == state:
-            (loss := model(TEXT[rows := next(batches)], labels=LABELS[rows]).loss).backward()
-            other.step(loss=loss)
-        epochs[last := len(epochs) + 1] = rows, loss.item()
+    with office.first(llama()) as other:
+        state = other.state_hash
+        next(_ for _ in other.minimize(mean_and_tokens, DATA, TARGET) if other.state_hash != state)
+        seal = next(it for it in other.seals() if it.state == other.state_hash and it.contributions)
+        epochs[last := len(epochs) + 1] = other.rows_of(at for one in seal.contributions for at in one.ids), seal.loss
     epochs |= (after := Job(office, 20, 2, resumes=True, rates=before.rates)).run(framework)
     assert not after.drops and last + 1 in epochs
     assert (len(after.rates), after.rates[6]) == (20, pytest.approx((last + 1) / 100))
@@ -203,43 +175,8 @@ def test_a_job_that_resumes_goes_on_counting_its_steps_with_the_weights_that_the
 
 
 @pytest.mark.parametrize("precision", ["no", "scaled"])
-def test_a_step_with_a_batch_that_lightnings_module_leaves_out_does_not_count(office, precision):
+def test_a_batch_that_lightnings_module_leaves_out_does_not_count(office, precision):
     original, job = begin(office), Job(office, 8, 2, precision)
     epochs = job.run(lambda job: with_lightning(job, left_out={2, 7}))
     assert not job.drops
     assert_is_sgd(original, job.model, epochs, 1e-4 if precision == "no" else 3e-2)
-
-
-def test_what_would_train_on_other_rows_than_it_names_is_refused(office):
-    begin(office)
-
-    def misuse(job):
-        accelerator, optimizer = Accelerator(cpu=True, peer=job.peer), torch.optim.AdamW(job.model.parameters())
-        with pytest.raises(TypeError, match="in one call"):
-            accelerator.prepare(job.model, optimizer)
-        with pytest.raises(swarmstep.DataSetError, match="no sampler"):
-            accelerator.prepare(job.model, optimizer, DataLoader(DATA, sampler=SubsetRandomSampler(range(100))))
-        model, optimizer, loader = accelerator.prepare(job.model, optimizer, job.loader())
-        next(batches := iter(loader))
-        accelerator.backward(model(**next(batches)).loss)
-        with pytest.raises(swarmstep.DataSetError, match=r"skip\(\)"):
-            optimizer.step()
-        return accelerator.swarm
-
-    assert not Job(office, 0).run(misuse)
-
-
-@pytest.mark.parametrize("by_model", [False, True])
-def test_a_batch_whose_gradient_the_loop_throws_away_does_not_count(office, by_model):
-    def discarding(job):
-        accelerator, optimizer = Accelerator(cpu=True, peer=job.peer), torch.optim.AdamW(job.model.parameters())
-        model, optimizer, loader = accelerator.prepare(job.model, optimizer, job.loader())
-        for number, batch in enumerate(loader):
-            accelerator.backward(model(**batch).loss)
-            if number % 3:
-                optimizer.step()
-            (model if by_model else optimizer).zero_grad()
-        return accelerator.swarm
-
-    original, job = begin(office), Job(office, 0)
-    assert_is_sgd(original, job.model, job.run(discarding), 1e-4)

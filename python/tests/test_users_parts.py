@@ -1,7 +1,8 @@
 """Under a framework, what a user's loader, sampler or optimizer does is kept, or the program is refused."""
 
 import contextlib
-from contextlib import nullcontext
+import warnings
+from concurrent.futures import ThreadPoolExecutor
 
 import lightning
 import pytest
@@ -9,9 +10,11 @@ import swarmstep
 import torch
 import transformers
 from accelerate.state import AcceleratorState, GradientState
-from runs import ON_LOOPBACK, KnownIssue, command
-from test_frameworks import BATCH, DATA, Accelerator, Job, LightningTrainer, Module, Trainer, begin, llama
-from torch.utils.data import DataLoader, RandomSampler, SequentialSampler, default_collate
+from runs import ON_LOOPBACK, command, wait_until
+from swarmstep.frameworks.accelerate import Accelerator
+from swarmstep.training.objective import is_experimenting
+from test_frameworks import BATCH, DATA, Job, LightningTrainer, Module, Trainer, begin, llama
+from torch.utils.data import DataLoader, RandomSampler, SequentialSampler, SubsetRandomSampler, default_collate
 
 
 class Programs:
@@ -19,6 +22,8 @@ class Programs:
 
     def __init__(self, office):
         self.office, self.peer = office, ON_LOOPBACK | {"folder": office.first_folder}
+        self.made = []
+        office.cleanup.callback(self.close)
 
     def trainer(self, kind=Trainer, settings=(), **keywords):
         usual = {"max_steps": 14, "per_device_train_batch_size": BATCH, "use_cpu": True, "disable_tqdm": True}
@@ -27,20 +32,18 @@ class Programs:
             kind(args=arguments, peer=self.peer, **{"model": llama(), "train_dataset": DATA} | keywords)
         )
 
-    def accelerator(self):
-        return self._closing(Accelerator(cpu=True, peer=self.peer))
-
     def lightning(self, **keywords):
         quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
         return self._closing(LightningTrainer(accelerator="cpu", peer=self.peer, **quiet, **keywords))
 
     def _closing(self, program):
-        @self.office.cleanup.callback
-        def close():
+        self.made.append(program)
+        return program
+
+    def close(self):
+        for program in self.made:
             with contextlib.suppress(AttributeError):
                 program.swarm.close()
-
-        return program
 
 
 @pytest.fixture
@@ -61,6 +64,7 @@ class Preparing(DataLoader):
     [
         (DataLoader(DATA, BATCH, sampler=RandomSampler(range(100))), "Subset"),
         (DataLoader(DATA, BATCH, sampler=SequentialSampler(range(100))), "Subset"),
+        (DataLoader(DATA, BATCH, sampler=SubsetRandomSampler(range(100))), "no sampler"),
         (Preparing(DATA, BATCH), "collate_fn"),
     ],
 )
@@ -69,9 +73,7 @@ def test_a_loader_that_keeps_rows_out_or_changes_batches_is_refused(office, prog
         def get_train_dataloader(self):
             return self.accelerator.prepare(loader)
 
-    model = begin(office)
-    with pytest.raises(swarmstep.DataSetError, match=advice):
-        programs.accelerator().prepare(model, torch.optim.AdamW(model.parameters()), loader)
+    begin(office)
     with pytest.raises(swarmstep.DataSetError, match=advice):
         programs.trainer(Own).train()
     with pytest.raises(swarmstep.DataSetError, match=advice):
@@ -101,23 +103,41 @@ def test_a_trainer_that_makes_its_own_optimizer_and_loader_trains_for_the_run(of
     assert trainer.swarm.epoch >= 2
 
 
-def test_an_optimizer_that_would_train_other_parameters_or_train_alone_is_refused(office, programs):
-    model, accelerator, loader = begin(office), programs.accelerator(), DataLoader(DATA, BATCH)
-    with pytest.raises(swarmstep.ModelMismatchError, match="not the model's"):
-        accelerator.prepare(model, torch.optim.AdamW([*model.parameters(), torch.nn.Parameter(torch.ones(1))]), loader)
-    with pytest.raises(swarmstep.ModelMismatchError, match="leaves it out"):
-        accelerator.prepare(model, torch.optim.AdamW(model.lm_head.parameters()), loader)
-    accelerator.prepare(model, own := torch.optim.AdamW(model.parameters()), loader)
-    with pytest.raises(swarmstep.ModelMismatchError, match="train alone"):
-        own.step()
-    accelerator.swarm.close()
-    own.step()
-    with pytest.raises(swarmstep.ModelMismatchError, match="leaves it out"):
-        programs.trainer(model=model, optimizers=(torch.optim.AdamW(model.lm_head.parameters()), None)).train()
+def test_an_optimizer_that_would_learn_something_else_is_refused(office, programs):
+    class Given(Module):
+        def configure_optimizers(self):
+            return optimizer
+
+    model = begin(office)
+    first, *rest = model.parameters()
+    (hooked := torch.optim.AdamW(model.parameters())).register_step_post_hook(print)
+    for optimizer, words in [
+        (torch.optim.AdamW([*model.parameters(), torch.nn.Parameter(torch.ones(1))]), "not the model's"),
+        (torch.optim.AdamW(model.lm_head.parameters()), "leaves it out"),
+        (torch.optim.AdamW(model.parameters(), maximize=True), "negate the loss"),
+        (torch.optim.AdamW([{"params": [first], "lr": 0}, {"params": rest}]), "rate of 0"),
+        (hooked, "never run"),
+    ]:
+        with pytest.raises(swarmstep.ModelMismatchError, match=words):
+            (trainer := programs.trainer(model=model, optimizers=(optimizer, None))).train()
+        trainer.swarm.close()
+        with pytest.raises(swarmstep.ModelMismatchError, match=words):
+            (trainer := programs.lightning(max_steps=1)).fit(Given(Job(office, 0, model=model)), DataLoader(DATA))
+        trainer.swarm.close()
 
 
-@pytest.mark.parametrize("framework", ["trainer", "accelerate"])
-def test_a_data_set_is_told_of_each_pass(office, programs, framework):
+def test_a_hook_on_the_runs_optimizer_is_called_at_each_of_the_frameworks_steps(office, programs):
+    class Hooking(transformers.TrainerCallback):
+        def on_train_begin(self, *_, **__):
+            trainer.swarm.register_step_post_hook(lambda *_: steps.append(trainer.state.global_step))
+
+    begin(office)
+    steps = []
+    (trainer := programs.trainer(settings={"max_steps": 3}, callbacks=[Hooking()])).train()
+    assert steps == [0, 1, 2]
+
+
+def test_a_data_set_is_told_of_each_pass(office, programs):
     class Data(list):
         epoch = None
 
@@ -128,22 +148,17 @@ def test_a_data_set_is_told_of_each_pass(office, programs, framework):
         seen.add(data.epoch)
         return default_collate(rows)
 
-    model, data, seen = begin(office), Data(DATA), set()
-    if framework == "trainer":
-        settings = {"max_steps": -1, "num_train_epochs": 3, "per_device_train_batch_size": 70}
-        programs.trainer(settings=settings, train_dataset=data, data_collator=collate).train()
-    else:
-        accelerator, loader = programs.accelerator(), DataLoader(data, 70, collate_fn=collate)
-        *_, loader = accelerator.prepare(model, torch.optim.AdamW(model.parameters()), loader)
-        for _ in range(3):
-            for _ in loader:
-                accelerator.swarm.skip()
+    begin(office)
+    data, seen = Data(DATA), set()
+    settings = {"max_steps": -1, "num_train_epochs": 3, "per_device_train_batch_size": 70}
+    programs.trainer(settings=settings, train_dataset=data, data_collator=collate).train()
     assert seen == {0, 1, 2}
 
 
 def test_two_trainers_draw_different_random_numbers(office, programs):
     def collate(rows):
-        drawn.append(tuple(torch.rand(4).tolist()))
+        if not is_experimenting():
+            drawn.append(tuple(torch.rand(4).tolist()))
         return default_collate(rows)
 
     begin(office)
@@ -202,64 +217,129 @@ def test_lightning_stops_at_the_runs_end_whatever_its_minimums_and_if_it_starts_
         command("claim", "--dir", swarm.folder)
 
 
-def test_an_optimizer_that_maximizes_or_holds_a_group_still_or_has_a_hook_is_refused(office, programs):
-    model, accelerator, loader = begin(office), programs.accelerator(), DataLoader(DATA, BATCH)
-    first, *rest = model.parameters()
-    (hooked := torch.optim.AdamW(model.parameters())).register_step_post_hook(print)
-    for optimizer, words in [
-        (torch.optim.AdamW(model.parameters(), maximize=True), "negate the loss"),
-        (torch.optim.AdamW([{"params": [first], "lr": 0}, {"params": rest}]), "rate of 0"),
-        (hooked, "never run"),
-    ]:
-        with pytest.raises(swarmstep.ModelMismatchError, match=words):
-            accelerator.prepare(model, optimizer, loader)
+def test_what_ran_a_backward_pass_of_its_own_is_told_the_upgrade_step_before_it_joins(office, programs):
+    class Stepping(transformers.Trainer):
+        def training_step(self, *given):
+            return super().training_step(*given)
+
+    class Backward(Module):
+        def backward(self, loss):
+            loss.backward()
+
+    with pytest.raises(swarmstep.LossError, match="minimize"):
+        Accelerator(cpu=True, peer=programs.peer)
+    for bases in [(Stepping, Trainer), (Trainer, Stepping)]:
+        with pytest.raises(swarmstep.LossError, match="into compute_loss"):
+            programs.trainer(type("Own", bases, {})).train()
+    with pytest.raises(swarmstep.LossError, match="delete the module's own"):
+        programs.lightning(max_steps=1).fit(Backward(Job(office, 0)), DataLoader(DATA, BATCH))
 
 
-def prepared(office, programs):
-    model, accelerator = begin(office), programs.accelerator()
-    return accelerator, *accelerator.prepare(model, torch.optim.AdamW(model.parameters()), DataLoader(DATA, BATCH))
+def test_so_is_a_loss_that_calls_weigh_at_its_first_batch(office, programs):
+    class Weighing(Trainer):
+        def compute_loss(self, model, inputs, **_):
+            self.swarm.weigh(4)
+
+    begin(office)
+    with pytest.raises(swarmstep.LossError, match=r"weigh\(N\) is gone.*`return loss, N`"):
+        programs.trainer(Weighing).train()
 
 
-@pytest.mark.parametrize(
-    "passes", [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 400"))]
-)
-def test_a_batch_that_had_no_backward_pass_is_refused(office, programs, passes):
-    _, model, optimizer, loader = prepared(office, programs)
-    next(batches := iter(loader))
-    batch = next(batches)
-    for _ in range(passes):
-        (model(**batch).loss / passes).backward()
-    with pytest.raises(swarmstep.DataSetError, match="left out"):
-        optimizer.step()
-        raise KnownIssue("the step took both batches")
+def test_a_batch_whose_rows_a_trainer_has_hidden_is_refused(office, programs):
+    class Halving(Trainer):
+        def get_batch_samples(self, *given):
+            batches, items = super().get_batch_samples(*given)
+            return [{key: it[:2] for key, it in batch.items()} for batch in batches], items
+
+    begin(office)
+    with pytest.raises(swarmstep.DataSetError, match="not the loader's"):
+        programs.trainer(Halving).train()
 
 
-@pytest.mark.parametrize("steps", [[(2, 0)], [(2, 0, 2)], [(2,), (0, 2)], [(3, 3), (0, 3)]])
-def test_so_it_is_among_several_passes_once_the_loop_has_shown_how_many_a_batch_has(office, programs, steps):
-    accelerator, model, optimizer, loader = prepared(office, programs)
-    batches = iter(loader)
-    for step in steps:
-        for passes, batch in zip(step, batches, strict=False):
-            for _ in range(passes):
-                accelerator.backward(model(**batch).loss / sum(step))
-        with pytest.raises(swarmstep.DataSetError, match="left out") if 0 in step else nullcontext():
-            optimizer.step()
+def test_hooks_that_may_change_gradients_bring_a_warning_and_others_none(office, programs):
+    class Masking(Module):
+        def on_after_backward(self):
+            assert all(it.grad is None for it in self.parameters())
+
+    class Scaling(transformers.TrainerCallback):
+        def on_pre_optimizer_step(self, *_, **__):
+            pass
+
+    def said(trainer, train):
+        with warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("always")
+            train(trainer)
+        trainer.swarm.close()
+        return [str(it.message).split()[0] for it in caught if "no gradients" in str(it.message)]
+
+    begin(office)
+    for kind, due in {Masking: ["Masking.on_after_backward"], Module: []}.items():
+        module = kind(Job(office, 0))
+        assert said(programs.lightning(max_steps=1), lambda it, of=module: it.fit(of, DataLoader(DATA, BATCH))) == due
+    for callbacks, due in [([Scaling()], ["Scaling.on_pre_optimizer_step"]), ([], [])]:
+        assert said(programs.trainer(settings={"max_steps": 1}, callbacks=callbacks), Trainer.train) == due
 
 
-def test_a_batch_that_is_thrown_away_after_a_plain_backward_pass_does_not_count(office, programs):
-    accelerator, model, optimizer, loader = prepared(office, programs)
-    swarm, kept = accelerator.swarm, set()
-    while swarm.epoch < 1:
-        for number, batch in enumerate(loader):
-            model(**batch).loss.backward()
-            if number % 2:
-                kept.update(map(tuple, batch["input_ids"].tolist()))
-                optimizer.step()
-            optimizer.zero_grad()
-            if swarm.epoch >= 1:
-                break
-    rows = swarm.rows_of(at for seal in swarm.seals() for one in seal.contributions for at in one.ids)
-    assert len(rows) and {tuple(DATA[row]["input_ids"].tolist()) for row in rows} <= kept
+def test_clipping_that_the_run_does_not_share_brings_a_warning(office, programs):
+    begin(office)
+    with pytest.warns(UserWarning, match="clips each epoch's mean at 1"):
+        (trainer := programs.trainer(settings={"max_steps": 1, "max_grad_norm": 0.5})).train()
+    trainer.swarm.close()
+    with pytest.warns(UserWarning, match="clips each epoch's mean at 1"):
+        programs.lightning(max_steps=1, gradient_clip_val=0.5).fit(Module(Job(office, 0)), DataLoader(DATA, BATCH))
+
+
+def test_a_loop_that_clips_is_warned_once_the_run_has_ceased_to(office, programs):
+    def is_warned():
+        with warnings.catch_warnings(record=True) as caught:
+            warnings.simplefilter("always")
+            trainer.train()
+        return any("the run does not clip" in str(it.message) for it in caught)
+
+    begin(office)
+    trainer = programs.trainer(settings={"max_steps": 6, "max_grad_norm": 1.0})
+    assert not is_warned()
+    with ThreadPoolExecutor() as pool:
+        words = ["amend", "--dir", office.dir, "--peer", trainer.swarm.address, "--yes", "--no-clipping"]
+        amending = pool.submit(command, *words)
+        wait_until(lambda: is_warned() and amending.done())
+
+
+def test_a_trainer_logs_each_steps_mean_loss_and_no_norm_of_gradients(office, programs):
+    class Noting(Trainer):
+        def compute_loss(self, *given, **keywords):
+            loss = super().compute_loss(*given, **keywords)
+            if not is_experimenting():
+                losses.append(loss.item())
+            return loss
+
+    begin(office)
+    losses, settings = [], {"max_steps": 3, "gradient_accumulation_steps": 2, "logging_steps": 1}
+    (trainer := programs.trainer(Noting, settings)).train()
+    logs = [it for it in trainer.state.log_history if "loss" in it]
+    assert [it["loss"] for it in logs] == pytest.approx(torch.tensor(losses).view(3, 2).mean(1).tolist(), abs=1e-3)
+    assert not any("grad_norm" in it for it in logs)
+
+
+def test_lightning_prepares_every_batch_and_logs_only_those_that_count(office, programs):
+    class Logging(Module):
+        def on_train_batch_start(self, *_):
+            self.key = "prepared"
+
+        def on_after_batch_transfer(self, batch, _):
+            return {"prepared": batch}
+
+        def training_step(self, batch):
+            self.log_dict({"batches": 1.0}, on_step=False, on_epoch=True, reduce_fx="sum", batch_size=1)
+            return {"loss": (loss := self.llama(**batch[self.key]).loss), "twice": 2 * loss.item()}
+
+        def on_train_batch_end(self, outputs, *_):
+            assert outputs["twice"] == 2 * outputs["loss"].item()
+
+    begin(office)
+    trainer = programs.lightning(max_epochs=1, limit_train_batches=7)
+    trainer.fit(Logging(Job(office, 0)), DataLoader(DATA, BATCH))
+    assert trainer.callback_metrics["batches"] == 7 and trainer.swarm.epoch == 1
 
 
 def test_a_checkpoint_that_lightning_evaluates_is_not_told_as_the_swarms_state(office, programs):

@@ -1,16 +1,22 @@
 """Lightning's `Trainer`, as a peer of a run."""
 
 import functools
-from collections.abc import Sized
+import inspect
+from collections.abc import Mapping, Sized
 from typing import Any
 
 import lightning
 import torch
+from lightning.pytorch.strategies import DDPStrategy
 
-from ..errors import DataSetError
+from ..errors import DataSetError, LossError
 from ..peer.member import Invitation, Settings
-from .driven import DrivenOptimizer, Joiner, RunsSchedule
-from .loaders import Loader, plain_pass
+from . import replaced
+from .feed import Collated, Feed, with_its_keys
+from .joining import FrameworkOptimizer, Joiner, RunsSchedule
+from .loaders import plain_pass
+
+_GRADIENT_HOOKS = ("on_after_backward", "on_before_optimizer_step", "configure_gradient_clipping")
 
 
 class Trainer(lightning.Trainer):
@@ -31,13 +37,13 @@ class Trainer(lightning.Trainer):
         super().__init__(callbacks=[_Peer(self._joiner, rows, until_epoch), *theirs], **keywords)
 
     @property
-    def swarm(self) -> DrivenOptimizer:
+    def swarm(self) -> FrameworkOptimizer:
         """The `swarmstep.Optimizer`, once `fit` has begun."""
         return self._joiner.optimizer
 
 
 class _Peer(lightning.Callback):
-    """Puts the run's optimizer, schedule and rows in the place of the module's own."""
+    """Puts the run's optimizer, schedule, rows and backward pass in the place of the module's own."""
 
     def __init__(self, joiner: Joiner, rows: Sized | None, until_epoch: int | None) -> None:
         self._joiner, self._rows, self._until_epoch = joiner, rows, until_epoch
@@ -45,11 +51,19 @@ class _Peer(lightning.Callback):
     def setup(self, trainer: Any, *_: Any, **__: Any) -> None:
         """Until a `fit` has joined, whatever asks for the loader gets the user's own."""
         vars(trainer.fit_loop._data_source).pop("dataloader", None)
+        if isinstance(trainer.strategy, DDPStrategy):
+            # The wrapper would average the ranks' gradients.
+            vars(trainer.strategy)["configure_ddp"] = _do_nothing
 
     def on_fit_start(self, trainer: Any, pl_module: lightning.LightningModule) -> None:
         """The module is on its device by now, and has any checkpoint's weights."""
         if not pl_module.automatic_optimization:
             raise TypeError("a run has one optimizer and one loss, so the module must use automatic optimization")
+        if replaced.is_users(pl_module, "backward", "lightning"):
+            raise LossError("swarmstep runs the backward pass: delete the module's own, and change the loss instead")
+        if "dataloader_iter" in inspect.signature(pl_module.training_step).parameters:
+            raise DataSetError("the swarm must know each batch's rows: have training_step take a batch")
+        replaced.tell_of_gradient_hooks([pl_module, *trainer.callbacks], _GRADIENT_HOOKS, "lightning")
         # A share of 1.0 is all of them, and a count of 1 is not.
         if trainer.overfit_batches and str(trainer.overfit_batches) != "1.0":
             raise DataSetError("the swarm chooses new rows for each pass, so leave overfit_batches out")
@@ -58,25 +72,49 @@ class _Peer(lightning.Callback):
         trainer.fit_loop._data_source.dataloader = functools.partial(self._make_loader, trainer)
         # Lightning may have the user's loader already, as after `estimated_stepping_batches`.
         trainer.fit_loop._combined_loader = None
-        connector = trainer._data_connector
-        connector._requires_distributed_sampler = functools.partial(_requires_distributed_sampler, connector)
+        trainer.strategy.training_step = functools.partial(self._learn, trainer)
+        if trainer.scaler is not None:
+            # The swarm scales the loss itself.
+            trainer.precision_plugin.scaler = torch.amp.GradScaler(enabled=False)
         trainer._signal_connector._sigterm_notifier_fn = functools.partial(_note_sigterm, trainer)
 
-    def _make_loader(self, trainer: Any) -> Loader:
+    def _make_loader(self, trainer: Any) -> Feed:
         source = trainer.fit_loop._data_source
         size = plain_pass(theirs := type(source).dataloader(source), trainer.world_size)
-        return Loader(self._joiner.optimizer, theirs, size, trainer.accumulate_grad_batches, self._rows)
+        self._feed = Feed(self._joiner.optimizer, theirs, size, trainer.accumulate_grad_batches, self._rows)
+        return self._feed
+
+    def _learn(self, trainer: Any, batch: Any, *index: int) -> Any:
+        """Hands in the batch. Lightning gets the module's output, with a loss whose backward pass reaches nothing."""
+        outputs = []
+
+        def step(collated: Collated) -> tuple[Any, Any]:
+            given = collated.batch if collated.is_prepared else _prepare(trainer, collated.batch)
+            counted = with_its_keys(given)
+            result = _training_step(trainer, given, index, logs=collated.is_prepared)
+            output, *count = result if isinstance(result, tuple) else (result,)
+            if collated.is_prepared:
+                outputs.append(output)
+            loss = output["loss"] if isinstance(output, Mapping) else output
+            return (loss, *count) if count else loss, counted
+
+        self._feed.learn(self._feed.take_latest(), batch, step, is_scaled=trainer.scaler is not None)
+        if not outputs:
+            # The run has ended. On several ranks Lightning would refuse `None`.
+            return torch.zeros((), device=trainer.strategy.root_device, requires_grad=True)
+        if isinstance(output := outputs[-1], Mapping):
+            return {**output, "loss": output["loss"].detach().requires_grad_()}
+        return None if output is None else output.detach().requires_grad_()
 
     def _use_runs_optimizer(self, trainer: Any) -> None:
         swarm = self._joiner.optimizer
         for theirs in trainer.optimizers:
-            swarm.take_place_of(theirs)
+            replaced.check_optimizer(theirs, swarm, trainer.lightning_module)
         trainer.optimizers = [swarm]
         for config in trainer.lr_scheduler_configs:
             config.scheduler, config.reduce_on_plateau = RunsSchedule(swarm), False
         if trainer.gradient_clip_val:
-            # It would have no effect, and in mixed precision Lightning would refuse it.
-            swarm._exemption.tell_of(trainer.gradient_clip_val, is_norm=trainer.gradient_clip_algorithm != "value")
+            swarm.tell_of_clipping(trainer.gradient_clip_val, is_norm=trainer.gradient_clip_algorithm != "value")
             trainer.gradient_clip_val = None
 
     def on_train_start(self, trainer: Any, *_: Any, **__: Any) -> None:
@@ -86,15 +124,6 @@ class _Peer(lightning.Callback):
         """A callback may have had the module's optimizer made again."""
         if trainer.optimizers != [self._joiner.optimizer]:
             self._use_runs_optimizer(trainer)
-
-    def on_before_backward(self, trainer: Any, pl_module: lightning.LightningModule, loss: torch.Tensor) -> None:
-        scale = getattr(trainer.scaler, "_scale", None)
-        unscaled = loss if scale is None else loss.detach() / scale
-        self._joiner.optimizer.note_backward(unscaled, trainer.accumulate_grad_batches)
-
-    def on_before_optimizer_step(self, *_: Any, **__: Any) -> None:
-        """`training_step` may have returned `None`."""
-        self._joiner.optimizer.skip_unless_complete()
 
     def on_train_batch_end(self, trainer: Any, *_: Any, **__: Any) -> None:
         self._stop_if_done(trainer)
@@ -113,6 +142,30 @@ class _Peer(lightning.Callback):
             trainer.fit_loop.min_epochs = trainer.fit_loop.epoch_loop.min_steps = None
 
 
+def _prepare(trainer: Any, batch: Any) -> Any:
+    """What Lightning does to a batch before `training_step`."""
+    batch = trainer.precision_plugin.convert_input(batch)
+    batch = trainer.lightning_module._on_before_batch_transfer(batch, dataloader_idx=0)
+    return trainer.strategy.batch_to_device(batch, dataloader_idx=0)
+
+
+def _training_step(trainer: Any, batch: Any, index: tuple[int, ...], logs: bool) -> Any:
+    """The batches that only check the loss stay out of the logs."""
+    module = trainer.lightning_module
+    if not logs:
+        vars(module)["log"] = _do_nothing
+    try:
+        with trainer.precision_plugin.train_step_context():
+            return module.training_step(batch, *index)
+    finally:
+        if not logs:
+            del vars(module)["log"]
+
+
+def _do_nothing(*_: object, **__: object) -> None:
+    pass
+
+
 def _note_sigterm(trainer: Any, number: int, _frame: object) -> None:
     """Lightning's own handler also makes a collective call, which never ends if another rank is in one of ours.
 
@@ -121,8 +174,3 @@ def _note_sigterm(trainer: Any, number: int, _frame: object) -> None:
     if not trainer.received_sigterm and trainer.strategy.launcher is not None:
         trainer.strategy.launcher.kill(number)
     trainer._signal_connector.received_sigterm = True
-
-
-def _requires_distributed_sampler(connector: Any, loader: object) -> bool:
-    """The swarm gives each rank its training rows, and Lightning shares out all others."""
-    return not isinstance(loader, Loader) and bool(type(connector)._requires_distributed_sampler(connector, loader))

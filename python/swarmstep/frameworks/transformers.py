@@ -1,6 +1,8 @@
 """transformers' `Trainer`, as a peer of a run."""
 
 import functools
+import math
+import re
 import secrets
 from collections.abc import Callable, Iterator, Sized
 from contextlib import contextmanager
@@ -10,10 +12,12 @@ import torch
 import transformers
 from transformers.trainer_pt_utils import LengthGroupedSampler
 
-from .. import labels
+from ..errors import LossError, ModelMismatchError
 from ..peer.member import Invitation, Settings
-from .accelerate import PreparedLoader
-from .driven import DrivenOptimizer, Joiner, RunsSchedule
+from . import replaced
+from .counts import has_factor
+from .feed import Collated, Feed
+from .joining import FrameworkOptimizer, Joiner, RunsSchedule
 from .loaders import PassSize, plain_pass
 
 
@@ -38,21 +42,37 @@ class Trainer(transformers.Trainer):
         self.add_callback(_Stopper(self._joiner, until_epoch))
 
     @property
-    def swarm(self) -> DrivenOptimizer:
+    def swarm(self) -> FrameworkOptimizer:
         """The `swarmstep.Optimizer`, once `train` has begun."""
         return self._joiner.optimizer
 
     def _inner_training_loop(self, *arguments: Any, **keywords: Any) -> Any:
+        if replaced.is_users(self, "training_step", "transformers"):
+            raise LossError(
+                "swarmstep now runs the backward pass, so a Trainer cannot have a training_step of its own: move "
+                "what it does to the batch or the loss into compute_loss. CHANGELOG.md shows the steps"
+            )
+        if self.is_fsdp_enabled or self.is_deepspeed_enabled:
+            raise ModelMismatchError("a peer needs whole parameters: leave FSDP and DeepSpeed out, and use torchrun")
+        replaced.tell_of_gradient_hooks(self.callback_handler.callbacks, ["on_pre_optimizer_step"], "transformers")
+        if self.accelerator.scaler is not None:
+            # The swarm scales the loss itself.
+            self.accelerator.scaler = torch.amp.GradScaler(enabled=False)
+        # That keeps autocast and compilation, and leaves out the wrapper that would average the ranks' gradients.
+        prepare_model = functools.partial(self.accelerator.prepare_model, evaluation_mode=True)
         # Plain overrides would give way to those of a user's subclass.
-        with _replacing(
-            self,
-            get_train_dataloader=functools.partial(self._join, self.get_train_dataloader),
-            create_optimizer=functools.partial(self._use_runs_optimizer, self.create_optimizer),
-            create_scheduler=self._use_runs_schedule,
+        with (
+            _replacing(self.accelerator, prepare_model=prepare_model),
+            _replacing(
+                self,
+                get_train_dataloader=functools.partial(self._join, self.get_train_dataloader),
+                create_optimizer=functools.partial(self._use_runs_optimizer, self.create_optimizer),
+                create_scheduler=self._use_runs_schedule,
+            ),
         ):
             return super()._inner_training_loop(*arguments, **keywords)
 
-    def _join(self, get_theirs: Callable[[], Any]) -> PreparedLoader:
+    def _join(self, get_theirs: Callable[[], Any]) -> Feed:
         """`train` asks for its loader first, once it has loaded any checkpoint."""
         # Whoever asks from now on, such as a callback, gets the user's own.
         vars(self)["get_train_dataloader"] = get_theirs
@@ -63,17 +83,20 @@ class Trainer(transformers.Trainer):
         else:
             size = plain_pass(theirs, self.args.world_size, self.accelerator.split_batches, (LengthGroupedSampler,))
         swarm = self._joiner.join(cast(torch.nn.Module, self.model), self.args.world_size)
+        if self.args.max_grad_norm > 0:
+            swarm.tell_of_clipping(self.args.max_grad_norm)
         # transformers has given every volunteer the same seed, and so the same dropout and masks.
         transformers.set_seed(secrets.randbits(32))
         # The loader's own data set lacks the columns that the model does not take.
         rows: Any = self.train_dataset if self._rows is None else self._rows
-        return PreparedLoader(swarm, theirs, size, self.args.gradient_accumulation_steps, rows)
+        self._feed = _Feed(swarm, theirs, size, self.args.gradient_accumulation_steps, rows)
+        return self._feed
 
     def _use_runs_optimizer(self, create_theirs: Callable[..., object], *arguments: Any) -> torch.optim.Optimizer:
         is_stock = getattr(create_theirs, "__func__", None) is transformers.Trainer.create_optimizer
         if not is_stock or self.optimizer_cls_and_kwargs is not None:
             create_theirs(*arguments)
-        self.swarm.take_place_of(self.optimizer)
+        replaced.check_optimizer(self.optimizer, self.swarm, cast(torch.nn.Module, self.model))
         self.optimizer = self.swarm
         return self.swarm
 
@@ -88,32 +111,69 @@ class Trainer(transformers.Trainer):
     def _get_learning_rate(self) -> float:
         return self.swarm.last_rate
 
+    def _get_grad_norm(self, *_: Any, **__: Any) -> None:
+        """The model has no gradients between batches, so the log would show a norm of 0."""
+
     def training_step(self, model: Any, inputs: Any, num_items_in_batch: Any = None) -> torch.Tensor:
-        """Each batch's loss is its own mean, over the number of batches. Many models ignore `num_items_in_batch`."""
-        batches, before = self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps
-        self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = 1, batches
-        # A loss of the user's may divide by this too.
-        setting, self.args.gradient_accumulation_steps = self.args.gradient_accumulation_steps, 1
+        """Hands in the batch. Gives its share of the step's mean loss, for the log, which passes over NaN."""
+        model.train()
+        batches, drawn = self.current_gradient_accumulation_steps, self._feed.take(inputs)
+        # A loss of the user's may divide by any of these, and each batch's must be its own mean.
+        before = self.args.gradient_accumulation_steps
+        self.args.gradient_accumulation_steps = self.current_gradient_accumulation_steps = 1
         try:
-            items = self._items_in(inputs)
-            self.swarm._tokens.weigher.is_given_own_count = items is not None
-            loss = super().training_step(model, inputs, items) / batches
+            step = functools.partial(self._loss_of, model)
+            mean = self._feed.learn(drawn, inputs, step, is_scaled=self.accelerator.scaler is not None)
         finally:
-            self.args.gradient_accumulation_steps = setting
-            self.current_gradient_accumulation_steps, self.accelerator.gradient_accumulation_steps = batches, before
-        self.swarm.note_backward(loss, batches)
-        return loss
+            self.args.gradient_accumulation_steps, self.current_gradient_accumulation_steps = before, batches
+        return (
+            torch.full((), math.nan, device=self.args.device) if mean is None else mean.to(self.args.device) / batches
+        )
+
+    def _loss_of(self, model: torch.nn.Module, collated: Collated) -> tuple[Any, Any]:
+        inputs, ranks = self._prepare_inputs(collated.batch), self.args.world_size
+        items = self._items_in(inputs)
+        with self.compute_loss_context_manager():
+            loss = self.compute_loss(model, inputs, num_items_in_batch=items)
+        if not isinstance(loss, torch.Tensor):
+            return loss, collated.batch
+        # No experiment could show this factor in a run that has no reference.
+        if ranks > 1 and items is not None and not collated.is_prepared and has_factor(loss, ranks):
+            raise LossError(
+                f"the loss is multiplied by the {ranks} processes, but num_items_in_batch counts only this batch's "
+                "labels: leave that factor out"
+            )
+        # DataParallel gives one for each card.
+        return loss.mean() if self.args.n_gpu > 1 else loss, collated.batch
 
     def _items_in(self, inputs: Any) -> Any:
         """What a loss of the user's may divide by. A stock one is left to count for itself."""
         is_stock = getattr(self.compute_loss, "__func__", None) is transformers.Trainer.compute_loss
         if is_stock and self.compute_loss_func is None and self.args.n_gpu <= 1:
             return None
-        # transformers counts the first label too for some models that never predict it, such as GPT-2.
-        if "labels" in inputs and labels.skipped_columns(cast(torch.nn.Module, self.model)):
+        if "labels" in inputs and self._skips_first_label:
             inputs = {"shift_labels": inputs["labels"][..., 1:], **inputs}
         items = self._get_num_items_in_batch([inputs], self.args.device)
         return items.long() if isinstance(items, torch.Tensor) else items
+
+    @functools.cached_property
+    def _skips_first_label(self) -> bool:
+        """transformers counts the first label too for some models that never predict it, such as GPT-2."""
+        modules = cast(torch.nn.Module, self.model).modules()
+        model = next((it for it in modules if isinstance(it, transformers.PreTrainedModel)), None)
+        if model is None or model.config.is_encoder_decoder:
+            return False
+        # The decoder of an encoder-decoder shifts its inputs instead, also when it is used alone.
+        names = " ".join(it.__name__ for it in [*type(model).__mro__, *map(type, model.children())])
+        is_causal = re.search("CausalLM|LMHeadModel|ForConditionalGeneration|CausalImage|GenerationDecoder", names)
+        return bool(is_causal) and not re.search("DecoderWrapper|XLNet|WithLMHead|CpmAnt", names)
+
+
+class _Feed(Feed):
+    def set_epoch(self, epoch: int) -> None:
+        """accelerate's own loader tells the data set of each pass."""
+        if hasattr(self.dataset, "set_epoch"):
+            self.dataset.set_epoch(epoch)
 
 
 @contextmanager
