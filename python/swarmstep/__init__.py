@@ -1,6 +1,6 @@
 """Train one model on a swarm of volunteers' machines, with no central server.
 
-`Optimizer` joins a run from a PyTorch loop, and `Peer` from plain numpy. See docs/python.md.
+`Optimizer` joins a run with a PyTorch model, and `Peer` with plain numpy. See docs/python.md.
 """
 
 from importlib import import_module
@@ -34,7 +34,6 @@ if TYPE_CHECKING:
     from .peer.records import Seal as Seal
     from .peer.records import Span as Span
     from .peer.records import Tensor as Tensor
-    from .sampler import Sampler as Sampler
     from .training.distributed import DistributedOptimizer as DistributedOptimizer
     from .training.optimizer import Optimizer as Optimizer
 
@@ -43,7 +42,6 @@ _MODULES = {
     "DistributedOptimizer": "training.distributed",
     "Optimizer": "training.optimizer",
     "Peer": "peer.peer",
-    "Sampler": "sampler",
     "save_fingerprint": "data.fingerprint",
     "save_weights": "model.weights",
     **dict.fromkeys(["Batch", "Contribution", "Run", "Seal", "Span", "Tensor"], "peer.records"),

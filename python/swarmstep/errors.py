@@ -26,7 +26,7 @@ class ModelMismatchError(SwarmstepError):
 
 
 class DataSetError(SwarmstepError):
-    """The data set is too small for distinct rows, is not the run's, or its batches are being miscounted."""
+    """The data set is too small for distinct rows, is not the run's, or a batch is miscounted."""
 
 
 class LossError(SwarmstepError):

@@ -20,63 +20,49 @@ def join(model):
     return swarmstep.Optimizer(model, invitation, folder=folder / f"rank-{rank}", **ON_LOOPBACK)
 
 
-def loop(model, optimizer, after_backward=lambda loss: None):
-    for step in range(STEPS):
-        report["steps"] = step
-        loss = model(torch.tensor([1.0 + rank + step])).sum()
-        loss.backward()
-        after_backward(loss.detach())
-        # The run's target is out of reach, so no rank waits for the swarm.
-        optimizer.step(samples=1)
+def loop(optimizer, forward=None, after_batch=lambda mean: None):
+    def loss(model, batch):
+        return (forward or model)(batch).square().mean(), len(batch)
+
+    # The run's target is out of reach, so no rank waits for the swarm.
+    for mean in optimizer.minimize(loss, iter(torch.rand(STEPS, 1) + rank), 1):
+        after_batch(mean)
+        report["steps"] += 1
 
 
 def wrapped_before(model):
     wrapped = DistributedDataParallel(model)
-    loop(wrapped, join(model))
+    loop(join(model), wrapped)
 
 
 def wrapper_given(model):
-    wrapped = DistributedDataParallel(model)
-    loop(wrapped, join(wrapped))
+    loop(join(DistributedDataParallel(model)))
 
 
 def wrapped_after(model):
-    optimizer = join(model)
-    loop(DistributedDataParallel(model), optimizer)
+    loop(join(model), DistributedDataParallel(model))
 
 
 def sharded_before(model):
-    loop(model, join(fully_shard(model, mesh=init_device_mesh("cpu", (2,)))))
+    loop(join(fully_shard(model, mesh=init_device_mesh("cpu", (2,)))))
 
 
 def sharded_after(model):
-    optimizer = join(model)
-    loop(fully_shard(model, mesh=init_device_mesh("cpu", (2,))), optimizer)
+    loop(join(model), fully_shard(model, mesh=init_device_mesh("cpu", (2,))))
 
 
 def own_all_reduce(model):
-    loop(model, join(model), lambda _: dist.all_reduce(model.weight.grad))
+    model.weight.register_post_accumulate_grad_hook(lambda it: dist.all_reduce(it.grad))
+    loop(join(model))
 
 
 def only_logs_together(model):
-    loop(model, join(model), dist.all_reduce)
-
-
-def one_peer_for_both(model):
-    wrapped = DistributedDataParallel(model)
-    optimizer = join(model) if rank == 0 else None
-    for _ in range(STEPS):
-        dist.broadcast(model.weight.detach(), 0)
-        model.zero_grad()
-        wrapped(torch.tensor([1.0 + rank])).sum().backward()
-        if optimizer is not None:
-            optimizer.step(samples=optimizer.run.target)
-    report["weight"] = model.weight.item()
+    loop(join(model), after_batch=dist.all_reduce)
 
 
 scenario, rank, folder, invitation = sys.argv[1], int(sys.argv[2]), Path(sys.argv[3]), sys.argv[4]
 dist.init_process_group("gloo", (folder / "meeting").as_uri(), world_size=2, rank=rank)
-report = {"steps": None, "error": None}
+report = {"steps": 0, "error": None}
 try:
     globals()[scenario](nn.Linear(1, 1, bias=False))
 except swarmstep.SwarmstepError as error:

@@ -6,6 +6,7 @@ import peft
 import pytest
 import swarmstep
 import torch
+from by_hand import hand_in
 from runs import SGD, command
 from safetensors.torch import load_file
 from torch import nn
@@ -38,8 +39,7 @@ def test_the_run_and_its_export_have_only_the_adapter(office):
     original = begin(office)
     with office.first(nn.ModuleDict({"wrapped": (model := Adapted())})) as optimizer:
         assert sum(tensor.size for tensor in optimizer.run.fixed) < 200
-        model(TOKENS).backward()
-        optimizer.step(samples=16)
+        hand_in(optimizer, model(TOKENS))
     original(TOKENS).backward()
     torch.optim.SGD([original.adapter], lr=1.0).step()
     command("export", exported := office.folder / "adapter.safetensors", "--dir", office.first_folder, "--offline")
@@ -70,14 +70,12 @@ def test_no_batch_counts_while_the_loop_has_changed_the_base(office):
     before = copy.deepcopy(model.state_dict())
     model.embedding.weight.data.neg_()
     for _ in range(2):
-        model(TOKENS).backward()
         with pytest.raises(swarmstep.ModelMismatchError, match="other values"):
-            optimizer.step(samples=16)
+            hand_in(optimizer, model(TOKENS))
     model.load_state_dict(before)
-    optimizer.skip()
+    optimizer.restore()
     assert optimizer.epoch == 0
-    model(TOKENS).backward()
-    optimizer.step(samples=16)
+    hand_in(optimizer, model(TOKENS))
     assert optimizer.epoch == 1
 
 
@@ -85,8 +83,7 @@ def test_no_batch_counts_while_the_loop_has_changed_the_base(office):
 def test_an_export_can_leave_out_a_base_that_is_in_the_run(office, source):
     office.init(Adapted(), checkpoint_every=1)
     optimizer = office.first(model := Adapted())
-    model(TOKENS).backward()
-    optimizer.step(samples=16)
+    hand_in(optimizer, model(TOKENS))
     where = ["--invitation", office.invite("ann", optimizer.address)]
     if source == "--offline":
         optimizer.close()
@@ -111,8 +108,7 @@ def test_what_peft_adds_and_freezes_is_no_part_of_the_base(office, base):
     swarmstep.save_weights(original, office.folder / "first.safetensors", base=base)
     office.init(original, weights="first.safetensors")
     with office.first(volunteers) as optimizer:
-        volunteers(torch.ones(4)).sum().backward()
-        optimizer.step(samples=16)
+        hand_in(optimizer, volunteers(torch.ones(4)).sum())
     exported = office.folder / "adapter.safetensors"
     command("export", exported, "--adapter", "--dir", office.first_folder, "--offline")
     assert not any("base_layer" in name for name in load_file(exported))

@@ -28,16 +28,19 @@ def test_one_unsound_batch_in_twenty_costs_only_itself_and_is_told(office, value
     assert "5 batches" in command("status", "--dir", peer.folder)
 
 
-@pytest.mark.parametrize("gives_loss", [False, True])
-def test_an_optimizer_drops_only_the_batch_that_is_not_a_number_and_says_so(office, gives_loss):
+@pytest.mark.parametrize(
+    "spoil", [lambda it: it * np.nan, lambda it: (it - it.detach()).sqrt()], ids=["loss", "gradient"]
+)
+def test_an_optimizer_drops_only_the_batch_that_is_not_a_number_and_says_so(office, spoil):
+    def loss(model, batch):
+        mean = model(torch.ones(len(batch), 1)).mean()
+        return spoil(mean) if 7 in batch else mean, len(batch)
+
     model = nn.Linear(1, 1, bias=False)
     office.init(model, target_samples=19)
     optimizer, before = office.first(model), model.weight.item()
     with pytest.warns(UserWarning, match="NaN or infinite"):
-        for number in range(20):
-            loss = model(torch.tensor([np.nan if number == 7 else 1.0])).sum()
-            loss.backward()
-            optimizer.step(loss=loss if gives_loss else None, samples=1)
+        assert len(list(optimizer.minimize(loss, iter(range(20)), 1))) == 20
     assert (optimizer.epoch, model.weight.item()) == (1, pytest.approx(before - 1))
     wait_until(lambda: optimizer.status()["batches_dropped"] == 1)
 

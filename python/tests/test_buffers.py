@@ -1,17 +1,19 @@
-"""Buffers that a forward pass changes are averaged, are the same on every peer, and are exported."""
+"""Buffers that a forward pass changes are refused or averaged, are the same on every peer, and are exported."""
 
 import copy
+import math
 import threading
 import warnings
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 
 import pytest
 import swarmstep
 import torch
 import transformers
-from runs import PATIENCE_S, KnownIssue, command
+from by_hand import hand_in
+from runs import PATIENCE_S, command
 from safetensors.torch import load_file
+from swarmstep.model import local_model
 from torch import nn
 
 BATCH = 8
@@ -52,6 +54,9 @@ def network(width=16):
     )
 
 
+LISTED = ["6.codes", "6.calls", "8.*_u", "8.*_v"]
+
+
 def loss_of(model, rows):
     return (model(ROWS[rows]) - ROWS[rows, 3:6]).square().mean()
 
@@ -59,10 +64,12 @@ def loss_of(model, rows):
 def train(model, optimizer, is_done):
     """The model's state after each step, by its hash, and the rows of each batch."""
     states, batches = {}, []
-    for rows in optimizer.sampler(ROWS, BATCH):
-        loss_of(model, rows).backward()
+
+    def loss(model, rows):
         batches.append(tuple(rows))
-        optimizer.step()
+        return loss_of(model, rows), len(rows)
+
+    for _ in optimizer.minimize(loss, range(len(ROWS)), BATCH, collate=list):
         state = copy.deepcopy(model.state_dict())
         torch.testing.assert_close(state, states.setdefault(optimizer.state_hash, state), rtol=0, atol=0)
         if is_done():
@@ -114,7 +121,7 @@ def unscaled(state):
 
 def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_rows(office):
     alone = network()
-    office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, codec="f32")
+    office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, averaged=LISTED, codec="f32")
     states, batches, first, seals = train_three(office, 16, epochs=12)
     # An epoch moves running statistics as far as its 12 batches would, and BatchNorm counts them all.
     alone[2].momentum = alone[4].momentum = 1 - 0.9**12
@@ -136,7 +143,7 @@ def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_r
 @pytest.mark.parametrize("staleness", [0, 1])
 def test_a_lossy_codec_leaves_statistics_of_every_scale_exact_and_they_are_exported(office, staleness):
     original = network(width=2048)
-    office.init(original, "", rows=len(ROWS), target_samples=96, codec="rot2-4", staleness=staleness)
+    office.init(original, "", rows=len(ROWS), target_samples=96, averaged=LISTED, codec="rot2-4", staleness=staleness)
     states, _, first, _ = train_three(office, 2048, epochs=12)
     assert first.run.size > 16384, "some chunks are coded"
     for state in states.values():
@@ -162,24 +169,27 @@ def test_a_batch_that_is_skipped_or_dropped_leaves_nothing_in_the_statistics(off
     office.init(model := normed())
     optimizer = office.first(model)
     model(torch.full((2, 1), 100.0))
-    optimizer.skip()
+    hand_in(optimizer, None)
     assert model[0].running_mean.item() == 0
-    model(torch.full((2, 1), torch.nan)).sum().backward()
     with pytest.warns(UserWarning, match="dropped"):
-        optimizer.step(samples=16)
-    model(torch.tensor([[1.0], [3.0]])).sum().backward()
-    optimizer.step(samples=16)
+        hand_in(optimizer, model(torch.full((2, 1), torch.nan)).sum())
+    hand_in(optimizer, model(torch.tensor([[1.0], [3.0]])).sum())
     assert (optimizer.epoch, model[0].running_mean.item(), model[0].running_var.item()) == (1, 2, 2)
 
 
-def test_a_batch_weighs_the_same_in_the_statistics_with_a_gradscaler_as_without(office):
+def test_a_batch_weighs_the_same_in_the_statistics_with_a_loss_scale_as_without(office):
     office.init(model := normed())
-    optimizer, scaler = office.first(model), torch.amp.GradScaler("cpu", init_scale=1024)
-    model(torch.tensor([[0.0], [2.0]])).sum().backward()
-    optimizer.step(samples=8)
-    scaler.scale(model(torch.tensor([[2.0], [4.0]])).square().sum()).backward()
-    scaler.step(optimizer, samples=8)
+    optimizer = office.first(model)
+    hand_in(optimizer, model(torch.tensor([[0.0], [2.0]])).sum(), 8)
+    hand_in(optimizer, model(torch.tensor([[2.0], [4.0]])).square().sum(), 8, scale=1024)
     assert (optimizer.epoch, model[0].running_mean.item()) == (1, 2)
+
+
+def test_the_checks_of_the_loss_leave_nothing_in_any_buffer(office):
+    office.init(model := network(), rows=len(ROWS), averaged=LISTED[1:], unshared_buffers=["6.codes"])
+    optimizer, before = office.first(model), copy.deepcopy(model.state_dict())
+    optimizer.minimize(lambda model, rows: (loss_of(model, rows), len(rows)), range(len(ROWS)), BATCH)
+    torch.testing.assert_close(model.state_dict(), before, rtol=0, atol=0)
 
 
 class Remembering(nn.Linear):
@@ -193,26 +203,23 @@ class Remembering(nn.Linear):
 
 
 def test_a_buffer_that_is_assigned_part_of_a_batch_is_restored_without_writing_to_the_batch(office):
-    office.init(model := Remembering())
+    office.init(model := Remembering(), averaged=["last"])
     optimizer, rows = office.first(model), torch.ones(4, 2)
-    model(rows).sum().backward()
-    optimizer.step(samples=1)
+    hand_in(optimizer, model(rows).sum(), 1)
     assert model.last.tolist() == [0, 0] and rows.unique().tolist() == [1]
 
 
 def test_a_buffer_that_is_resized_is_refused_unless_the_run_leaves_it_to_each_peer(office):
     office.init(model := Remembering())
     optimizer = office.first(model)
-    model(torch.ones(4, 3)).sum().backward()
     with pytest.raises(swarmstep.ModelMismatchError, match=r"last.*`unshared_buffers`"):
-        optimizer.step(samples=16)
+        hand_in(optimizer, model(torch.ones(4, 3)).sum())
 
     other = type(office)(office.folder / "other", office.cleanup)
     other.init(model := Remembering(), unshared_buffers=["last"])
     optimizer = other.first(model)
-    model(torch.ones(4, 3)).sum().backward()
     with pytest.warns(UserWarning, match="last changes here, but the run does not average it"):
-        optimizer.step(samples=16)
+        hand_in(optimizer, model(torch.ones(4, 3)).sum())
     assert (optimizer.epoch, model.last.tolist()) == (1, [1, 1, 1])
 
 
@@ -223,8 +230,7 @@ def test_the_statistics_of_a_frozen_layer_are_averaged_and_so_is_a_parameter_tha
     optimizer = office.first(model)
     for teacher, rows in [(1.0, [[0.0], [2.0]]), (5.0, [[2.0], [5.0]])]:
         model[2].bias.fill_(teacher)
-        model(torch.tensor(rows)).square().sum().backward()
-        optimizer.step(samples=8)
+        hand_in(optimizer, model(torch.tensor(rows)).square().sum(), 8)
     assert (optimizer.epoch, model[0].running_mean.item(), model[2].bias.item()) == (1, 2.25, 3)
 
 
@@ -250,8 +256,7 @@ def test_batchnorm_forgets_its_old_statistics_as_fast_as_in_one_process(office, 
     office.init(model, SLOW_SGD, staleness=staleness)
     optimizer = office.first(model)
     while optimizer.epoch < 10:
-        (model(torch.tensor([[0.0], [2.0]])).sum() * torch.rand(())).backward()
-        optimizer.step(samples=2, weight=2)
+        hand_in(optimizer, (model(torch.tensor([[0.0], [2.0]])).sum() * torch.rand(())), 2)
     batches = 8 * optimizer.epoch
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99**batches, rel=1e-4)
     # A count beyond 2^24 is only as exact as a float32 mean.
@@ -263,8 +268,7 @@ def test_instancenorm_forgets_its_old_statistics_as_fast_as_in_one_process(offic
     office.init(model, SLOW_SGD)
     optimizer = office.first(model)
     while optimizer.epoch < 10:
-        (model(torch.tensor([[[0.0, 2.0]]] * 2)).sum() * torch.rand(())).backward()
-        optimizer.step(samples=2, weight=2)
+        hand_in(optimizer, (model(torch.tensor([[[0.0, 2.0]]] * 2)).sum() * torch.rand(())), 2)
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99 ** (8 * optimizer.epoch), rel=1e-4)
 
 
@@ -280,10 +284,10 @@ def test_a_peer_with_sound_gradients_and_garbage_in_its_statistics_is_left_out(o
     done, seals = threading.Event(), []
 
     def step(index):
-        (models[index](torch.randn(BATCH, 9) * 30) - torch.randn(BATCH, 3)).square().mean().backward()
+        loss = (models[index](torch.randn(BATCH, 9) * 30) - torch.randn(BATCH, 3)).square().mean()
         if index == 2:
-            models[index][2].running_mean.fill_(1e3)
-        peers[index].step(samples=BATCH)
+            models[index][2].running_mean.data.fill_(1e3)
+        hand_in(peers[index], loss, BATCH)
 
     def work(index):
         while not done.is_set():
@@ -312,42 +316,22 @@ def test_a_buffer_that_is_not_averaged_can_still_be_resized_in_place(office):
     assert model.lowest.resize_(5).shape == (5,)
 
 
-class Centred(nn.Linear):
-    """Keeps a moving average out of its `state_dict`, and a view that follows its weight."""
-
-    def __init__(self, first):
-        super().__init__(2, 1)
-        self.register_buffer("centre", first, persistent=False)
-        self.register_buffer("row", self.weight.detach()[0], persistent=False)
-
-    def forward(self, rows):
-        self.centre = (rows.mean(0) + (0 if self.centre is None else self.centre)) / 2
-        return super().forward(rows - self.centre)
-
-
-@pytest.mark.filterwarnings("ignore:row is not in the run")
-@pytest.mark.parametrize("first", [torch.zeros(2), None], ids=["zeros", "none"])
-def test_an_unsaved_buffer_that_a_forward_pass_changes_brings_one_warning(office, first):
-    office.init(model := Centred(first))
-    optimizer = office.first(model)
-    with pytest.warns(UserWarning, match="centre changes here.*persistent=False") as warned:
-        while optimizer.epoch < 4:
-            model(torch.rand(4, 2)).sum().backward()
-            optimizer.step(samples=16)
-    assert len(warned) == 1
-
-
 @pytest.mark.filterwarnings("error::UserWarning")
-def test_a_rotary_table_that_transformers_rebuilds_brings_none(office):
+def test_a_rotary_table_that_transformers_rebuilds_is_no_hidden_state(office):
     sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
     rope = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
     config = transformers.LlamaConfig(vocab_size=8, max_position_embeddings=4, rope_parameters=rope, **sizes)
     office.init(model := transformers.LlamaForCausalLM(config))
     optimizer, first = office.first(model), model.model.rotary_emb.inv_freq.clone()
-    rows = torch.arange(8)[None]
-    model(rows, labels=rows).loss.backward()
-    optimizer.step(samples=16)
+    rows = iter(torch.randint(8, (16, 8)))
+    list(optimizer.minimize(lambda model, batch: (model(batch, labels=batch).loss, len(batch)), rows, 16))
     assert optimizer.epoch == 1 and not torch.equal(model.model.rotary_emb.inv_freq, first)
+
+
+@pytest.fixture
+def an_older_run(monkeypatch):
+    """As if it had begun before buffers had to be listed."""
+    monkeypatch.setattr(local_model, "_LISTS_BUFFERS", math.inf)
 
 
 class Contrastive(nn.Linear):
@@ -370,15 +354,16 @@ class Contrastive(nn.Linear):
 
 
 @pytest.mark.parametrize(("size", "start"), [(4, 0), (4, 8), (1, 0)])
-def test_a_queue_of_samples_is_not_averaged_but_fills_as_in_one_process(office, size, start):
+def test_in_an_older_run_a_queue_of_samples_is_not_averaged_but_fills_as_in_one_process(
+    office, an_older_run, size, start
+):
     office.init(model := Contrastive(start), SLOW_SGD)
     alone, optimizer = copy.deepcopy(model), office.first(model)
     with pytest.warns(UserWarning, match="keys.*queue") as warned:
         for step in range(7):
             rows = torch.rand(size, 3) + step % 2
             alone(rows)
-            model(rows).backward()
-            optimizer.step(samples=8)
+            hand_in(optimizer, model(rows), 8)
     assert optimizer.epoch == 3 and len(warned) == 1
     for name in ("keys", "classes", "ptr"):
         assert torch.equal(model.get_buffer(name), alone.get_buffer(name))
@@ -386,7 +371,7 @@ def test_a_queue_of_samples_is_not_averaged_but_fills_as_in_one_process(office, 
 
 
 @pytest.mark.filterwarnings("error::UserWarning")
-def test_a_codebook_of_which_a_batch_changes_one_row_is_no_queue(office):
+def test_a_codebook_of_which_a_batch_changes_one_row_is_no_queue(office, an_older_run):
     model = nn.Linear(1, 1)
     model.register_buffer("codes", torch.zeros(4, 2))
     model.register_buffer("steps", torch.tensor(0))
@@ -395,8 +380,7 @@ def test_a_codebook_of_which_a_batch_changes_one_row_is_no_queue(office):
     for value in (1.0, 3.0):
         model.codes[0] = value
         model.steps += 1
-        model(torch.tensor([value])).backward()
-        optimizer.step(samples=8)
+        hand_in(optimizer, model(torch.tensor([value])), 8)
     assert (optimizer.epoch, model.codes[0].tolist()) == (1, [2, 2])
 
 
@@ -415,7 +399,7 @@ def at_the_back(model, rows):
 
 @pytest.mark.parametrize("first", [torch.zeros, torch.randn])
 @pytest.mark.parametrize("enqueue", [at_a_plain_pointer, at_the_front, at_the_back])
-def test_a_queue_with_no_buffer_for_a_pointer_fills_as_in_one_process_too(office, enqueue, first):
+def test_a_queue_with_no_buffer_for_a_pointer_fills_as_in_one_process_too(office, an_older_run, enqueue, first):
     model = nn.Linear(3, 1)
     model.register_buffer("keys", first(12, 3))
     model.place = 0
@@ -425,21 +409,8 @@ def test_a_queue_with_no_buffer_for_a_pointer_fills_as_in_one_process_too(office
         for rows in torch.rand(7, 4, 3):
             enqueue(alone, rows)
             enqueue(model, rows)
-            model(rows).mean().backward()
-            optimizer.step(samples=4)
+            hand_in(optimizer, model(rows).mean(), 4)
     assert optimizer.epoch == 1 and torch.equal(model.keys, alone.keys)
-
-
-def test_a_memory_bank_is_refused_at_the_first_step(office):
-    model = nn.Linear(9, 1)
-    model.register_buffer("bank", torch.zeros(len(ROWS), 9))
-    office.init(model, rows=len(ROWS))
-    optimizer = office.first(model)
-    rows = next(iter(optimizer.sampler(ROWS, BATCH)))
-    model.bank[rows] = ROWS[rows]
-    model(ROWS[rows]).mean().backward()
-    with pytest.raises(swarmstep.ModelMismatchError, match=r"bank has a place for each row.*`unshared_buffers`"):
-        optimizer.step()
 
 
 @pytest.mark.parametrize("how", ["instance", "compiled", "uncounted", "unseen"])
@@ -453,9 +424,8 @@ def test_statistics_that_a_step_updates_several_times_settle_with_no_count_in_th
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", ".*num_batches_tracked changes here")
         while optimizer.epoch < 2:
-            for _ in range(4):
-                ((model[1](norm.forward(rows)) if how == "unseen" else call(rows)).sum() * torch.rand(())).backward()
-            optimizer.step(samples=4, weight=4)
+            calls = (model[1](norm.forward(rows)) if how == "unseen" else call(rows) for _ in range(4))
+            hand_in(optimizer, sum(calls).sum() * torch.rand(()), 4)
     updates = 2 * 4 * (1 if how == "unseen" else 4)
     assert norm.running_mean.item() == pytest.approx(1 - 0.9**updates, rel=1e-4)
     optimizer.close()
@@ -468,8 +438,7 @@ def test_the_rounding_of_a_state_to_bfloat16_is_not_taken_for_a_batchs_statistic
     office.init(model, SLOW_SGD, target_samples=128)
     optimizer = office.first(model.bfloat16())
     while optimizer.epoch < 1:
-        (model(torch.tensor([[0.0, 0.0], [2.0, 1.625]]).bfloat16()) * torch.rand(2, 1)).sum().backward()
-        optimizer.step(samples=2)
+        hand_in(optimizer, (model(torch.tensor([[0.0, 0.0], [2.0, 1.625]]).bfloat16()) * torch.rand(2, 1)).sum(), 2)
     assert model[0].running_mean[0].item() == 1
     assert model[0].running_var[1].item() == pytest.approx(1 + (1.625**2 / 2 - 1) * (1 - 0.99**64), rel=0.01)
 
@@ -483,8 +452,7 @@ def with_buffer(office, first, **keys):
 
 
 def any_step(model, optimizer, samples):
-    model(torch.rand(2)).sum().backward()
-    optimizer.step(samples=samples)
+    hand_in(optimizer, model(torch.rand(2)).sum(), samples)
 
 
 def exported(office, optimizer):
@@ -495,7 +463,7 @@ def exported(office, optimizer):
 
 def test_large_integers_count_exactly_and_those_beside_them_stay(office):
     first = torch.tensor([16_000_001, 500_001, 500_007, 9_999_999])
-    model, optimizer = with_buffer(office, first.clone(), target_samples=300)
+    model, optimizer = with_buffer(office, first.clone(), averaged=["kept"], target_samples=300)
     while optimizer.epoch < 2:
         model.kept[:2] += 1
         any_step(model, optimizer, 3)
@@ -504,7 +472,7 @@ def test_large_integers_count_exactly_and_those_beside_them_stay(office):
 
 @pytest.mark.parametrize(("dtype", "due"), [(torch.int64, 2), (torch.bool, True)])
 def test_integers_that_most_batches_leave_alone_advance_and_are_exported_as_they_are_loaded(office, dtype, due):
-    model, optimizer = with_buffer(office, torch.zeros(4, dtype=dtype))
+    model, optimizer = with_buffer(office, torch.zeros(4, dtype=dtype), averaged=["kept"])
     for batch in range(4 * 6):
         model.kept[batch % 4] += True
         any_step(model, optimizer, 4)
@@ -515,9 +483,9 @@ def test_integers_that_most_batches_leave_alone_advance_and_are_exported_as_they
 @pytest.mark.parametrize("staleness", [0, 1])
 @pytest.mark.parametrize("dtype", [torch.float32, torch.int64])
 def test_a_buffer_that_is_set_once_reaches_the_run_though_its_batch_does_not(office, dtype, staleness):
-    model, optimizer = with_buffer(office, torch.ones((), dtype=dtype), staleness=staleness)
+    model, optimizer = with_buffer(office, torch.ones((), dtype=dtype), averaged=["kept"], staleness=staleness)
     model.kept.fill_(4)
-    optimizer.skip()
+    hand_in(optimizer, None)
     while optimizer.epoch < 5:
         any_step(model, optimizer, 8)
         assert model.kept.item() == (4 if optimizer.epoch else 1)
@@ -539,7 +507,7 @@ def test_and_is_refused_by_name_if_the_run_averages_it(office):
 
 
 def test_a_sum_over_the_batch_is_no_garbage_at_any_batch_size(office):
-    model, optimizer = with_buffer(office, torch.tensor(200.0))
+    model, optimizer = with_buffer(office, torch.tensor(200.0), averaged=["kept"])
 
     def growth(samples, each):
         model.kept.fill_(samples * each)
@@ -568,14 +536,11 @@ class WithExtraState(nn.Linear):
         self.centre = state
 
 
-def test_extra_state_that_changes_and_an_unsaved_buffer_that_comes_late_bring_warnings(office):
+def test_extra_state_that_changes_brings_a_warning(office):
     office.init(model := WithExtraState(2, 1))
     optimizer = office.first(model)
     model.centre = torch.ones(2)
     with pytest.warns(UserWarning, match="_extra_state changes here"):
-        any_step(model, optimizer, 16)
-    model.register_buffer("late", torch.ones(2), persistent=False)
-    with pytest.warns(UserWarning, match="late changes here"):
         any_step(model, optimizer, 16)
 
 
@@ -596,6 +561,8 @@ OVERWRITTEN = {
     "the last batch": (torch.zeros(BATCH, 4), lambda kept: kept.copy_(torch.randn_like(kept).relu())),
     "a queue shorter than a batch": (torch.zeros(16, 6), lambda kept: kept.copy_(torch.randn_like(kept) + 5)),
     "a pool": (ROWS[:32] / SCALES, replace_four_rows),
+    "a pool that begins as zeros": (torch.zeros(32, 9), replace_four_rows),
+    "a single value": (torch.zeros(()), lambda kept: kept.normal_()),
 }
 
 
@@ -609,9 +576,14 @@ def write_and_step(office, first, write, batches, **keys):
 
 
 @pytest.mark.parametrize("kind", OVERWRITTEN)
-def test_a_buffer_that_batches_overwrite_with_samples_is_refused(office, kind):
-    with pytest.raises(swarmstep.ModelMismatchError, match=r"overwrite the buffer kept.*`unshared_buffers`"):
-        write_and_step(office, *OVERWRITTEN[kind], batches=60 if kind == "the last batch" else 16)
+def test_a_buffer_that_batches_overwrite_is_refused_at_the_first(office, kind):
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"kept has changed here.*`averaged`.*`unshared_buffers`"):
+        write_and_step(office, *OVERWRITTEN[kind], batches=1)
+
+
+def test_but_stays_averaged_in_an_older_run(office, an_older_run):
+    model = write_and_step(office, torch.zeros(16, 6), lambda it: it.lerp_(torch.ones_like(it), 0.5), batches=8)
+    assert model.kept.unique().tolist() == [0.75]
 
 
 def test_and_is_averaged_if_the_organiser_lists_it(office):
@@ -619,66 +591,22 @@ def test_and_is_averaged_if_the_organiser_lists_it(office):
     assert model.kept.mean().item() == pytest.approx(5, abs=0.3) and model.kept.std() < 0.7
 
 
-@pytest.mark.parametrize(
-    "write",
-    [
-        lambda kept: kept.lerp_(torch.randn_like(kept), 0.5),
-        lambda kept: kept[torch.randint(16, ())].lerp_(torch.randn(6), 0.1),
-        lambda kept: kept.add_(torch.rand_like(kept) < 0.2),
-        lambda kept: kept.copy_(ROWS[:16, :6] / SCALES[:6] + torch.randn_like(kept) / 3),
-    ],
-    ids=["a moving average of noise", "one of a single row", "counts", "the last batch's statistic"],
-)
-def test_statistics_are_not_taken_for_samples(office, write):
-    assert write_and_step(office, torch.zeros(16, 6), write, batches=60).kept.any()
-
-
-def test_nor_is_one_that_has_as_many_rows_as_a_batch(office):
-    assert write_and_step(office, torch.zeros(BATCH, 6), lambda it: it.lerp_(torch.randn_like(it), 0.1), 20).kept.any()
-
-
-def test_nor_is_a_mean_over_all_samples_so_far(office):
-    model = nn.Linear(2, 1)
-    model.register_buffer("mean", torch.ones(16, 6).cumsum(0))
-    model.register_buffer("seen", torch.tensor(0))
-    office.init(model, target_samples=16 * BATCH)
-    optimizer = office.first(model)
-    while optimizer.epoch < 2:
-        model.seen += BATCH
-        model.mean.lerp_(torch.randn(16, 6), BATCH / int(model.seen))
-        any_step(model, optimizer, BATCH)
-    assert model.mean.abs().mean() < 0.5
-
-
-def test_nor_is_a_history_of_each_batchs_largest_value(office):
-    def roll(kept):
-        kept.copy_(torch.cat([torch.randn(64).max()[None], kept[:-1]]))
-
-    assert write_and_step(office, torch.zeros(16), roll, batches=120).kept.all()
-
-
-def test_a_queue_is_recognised_though_a_pattern_under_averaged_matches_it(office):
-    def enqueue(kept):
-        kept.copy_(torch.cat([torch.randn(BATCH, 9), kept[:-BATCH]]))
-
-    with pytest.warns(UserWarning, match="hold a queue of samples"):
-        write_and_step(office, ROWS[:32] / SCALES, enqueue, batches=1, averaged=["k*"])
-
-
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 380: zeros leave no trace to look for")
-def test_a_pool_that_begins_as_zeros_is_refused_before_an_epoch_has_averaged_it(office):
-    with suppress(swarmstep.ModelMismatchError):
-        assert write_and_step(office, torch.zeros(32, 9), replace_four_rows, batches=5).kept.any()
-        raise KnownIssue
-
-
 @pytest.mark.filterwarnings("ignore::UserWarning")
 @pytest.mark.parametrize(("garbage", "is_skipped"), [(20.0, False), (1e9, True)])
 def test_garbage_that_a_dropped_batch_leaves_in_a_buffer_goes_with_no_later_one(office, garbage, is_skipped):
-    model, optimizer = with_buffer(office, torch.ones(()))
+    model, optimizer = with_buffer(office, torch.ones(()), averaged=["kept"])
     model.kept.fill_(garbage)
-    model(torch.full((2,), 1e30)).sum().backward()
-    optimizer.skip() if is_skipped else optimizer.step(samples=8)
+    hand_in(optimizer, None if is_skipped else model(torch.full((2,), 1e30)).sum(), 8)
     while optimizer.epoch < 3:
         any_step(model, optimizer, 8)
     assert model.kept.item() == 1
+
+
+def test_a_buffer_that_is_set_before_minimize_reaches_the_run_and_restore_takes_a_change_back(office):
+    model, optimizer = with_buffer(office, torch.ones(()), averaged=["kept"])
+    for value, is_restored, due in [(3, True, 1), (4, False, 4)]:
+        model.kept.fill_(value)
+        if is_restored:
+            optimizer.restore()
+        list(optimizer.minimize(lambda model, batch: (model(batch).mean(), len(batch)), iter(torch.rand(16, 2)), 8))
+        assert model.kept.item() == due

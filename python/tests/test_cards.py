@@ -1,20 +1,20 @@
-"""On a graphics card, `step()` waits for nothing, and a seal still names exactly the batches that its update has."""
+"""On a graphics card, a batch waits for nothing, and a seal still names exactly the batches that its update has."""
 
 import copy
 import functools
 import threading
 import warnings
 from contextlib import contextmanager, nullcontext
-from itertools import islice, takewhile
 from unittest.mock import Mock
 
 import pytest
+import swarmstep
 import torch
 from runs import wait_until
 from standin_card import RealCard, StandInCard
-from swarmstep import edits
 from swarmstep.model import devices
-from swarmstep.training import verdict
+from swarmstep.training import learner, verdict
+from swarmstep.training.objective import is_experimenting
 from torch import nn
 
 WIDTH = 100
@@ -30,15 +30,11 @@ class Net(nn.Module):
         self.embedding = nn.Embedding(WIDTH, WIDTH)
         self.frozen = nn.Linear(WIDTH, WIDTH).requires_grad_(False)
         self.head = nn.Linear(WIDTH, WIDTH)
+        self.register_buffer("shift", torch.rand(WIDTH))
 
     def forward(self, text, labels):
-        logits = self.head(self.frozen(self.embedding(text)).tanh())
+        logits = self.head(self.frozen(self.embedding(text) + self.shift).tanh())
         return nn.functional.cross_entropy(logits.flatten(0, 1).float(), labels.flatten())
-
-
-def uncounted(parameter):
-    """A `.data` whose writes nothing counts, as if it had been taken before the optimizer was made."""
-    return torch.Tensor.data.__get__(parameter)
 
 
 @pytest.fixture(params=[StandInCard, *[RealCard][: torch.cuda.is_available()]])
@@ -46,30 +42,54 @@ def card(request, monkeypatch):
     card, at = request.param(), devices.at
     monkeypatch.setattr(devices, "at", lambda place: card if place == card.place else at(place))
     monkeypatch.setattr(devices, "PIECE_VALUES", 4096)
+    # A trial does wait, and comes by the clock.
+    monkeypatch.setattr(learner, "TIME_PER_TRIAL", 1e9)
     return card
 
 
-class Loop:
-    """A peer by itself, past the first steps, which do wait. An epoch is 12 batches."""
+def loss_of(model, rows, labels=LABELS):
+    place = model.head.weight.device
+    text, labels = (it[rows].to(place, non_blocking=True) for it in (TEXT, labels))
+    return model(text, labels), (labels != -100).sum()
 
-    def __init__(self, office, card, dtype=torch.float32, **keys):
+
+class Loop:
+    """A peer by itself, after three batches. An epoch is 12."""
+
+    def __init__(self, office, card, dtype=torch.float32, loss_scale=1.0, **keys):
         torch.manual_seed(0)
         self.card, self.original, self.seals, self.drawn = card, Net(), [], 0
         office.init(self.original, SGD, **{"rows": len(TEXT), "target_samples": 24, "codec": "f32"} | keys)
         self.model = Net().to(card.place, dtype)
-        self.optimizer = office.first(self.model)
-        self.batches = iter(self.optimizer.sampler(TEXT, 2))
-        for _ in range(edits.FIRST_STEPS):
+        self.optimizer, self.loss_scale = office.first(self.model), loss_scale
+        self.begin()
+        for _ in range(3):
             self.step()
 
-    def loss(self, labels=LABELS):
-        self.rows, self.drawn = next(self.batches), self.drawn + 1
-        return self.model(TEXT[self.rows].to(self.card.place), labels[self.rows].to(self.card.place))
+    def begin(self):
+        given = {"collate": list, "loss_scale": self.loss_scale}
+        self.batches = self.optimizer.minimize(self.loss, range(len(TEXT)), 2, **given)
 
-    def step(self, context=None):
-        (loss := self.loss()).backward()
+    def loss(self, model, rows):
+        if is_experimenting():
+            return loss_of(model, rows)
+        self.rows, self.drawn = rows, self.drawn + 1
+        mean, count = loss_of(model, rows, self.labels)
+        return self.spoil(mean), count
+
+    def step(self, context=None, spoil=lambda mean: mean, labels=LABELS):
+        self.spoil, self.labels = spoil, labels
         with context or nullcontext():
-            self.optimizer.step(loss=loss)
+            next(self.batches)
+
+    def with_gradient(self, value):
+        """A `spoil` that adds this to one value of the gradient, and nothing to the loss."""
+
+        def spoil(mean):
+            (one := self.model.head.weight[77, 7] * 1).register_hook(lambda it: it + value)
+            return mean + 0 * one
+
+        return spoil
 
     def go_to(self, updates):
         while not any(seal.steps >= updates and seal.epoch <= self.optimizer.epoch for seal in self.seals):
@@ -133,36 +153,28 @@ def test_a_batch_that_turns_out_unsound_after_its_step_costs_only_itself(office,
     loop = Loop(office, card)
     for _ in range(position):
         loop.step()
-    (mean := loop.loss() + loss).backward()
-    loop.model.head.weight.grad[77, 7] = value
-    unsound = loop.rows
     with pytest.warns(UserWarning, match="a batch was dropped"):
-        with nullcontext() if position else card.forbidding_waits():
-            loop.optimizer.step(loss=mean)
+        loop.step(None if position else card.forbidding_waits(), lambda it: loop.with_gradient(value)(it) + loss)
+        unsound = loop.rows
         loop.go_to(2)
     assert not set(unsound) & set(loop.assert_is_sgd()[0])
     loop.assert_drops(**{reason: 1})
 
 
-def test_so_does_one_that_overflows_a_scaler(office, card):
-    loop, scaler = Loop(office, card), torch.amp.GradScaler(card.place.type, init_scale=2.0**10)
-    for count in takewhile(lambda _: loop.optimizer.epoch < 2, range(10**6)):
-        scaler.scale(loss := loop.loss()).backward()
-        if count == 3:
-            loop.model.head.bias.grad[0] = torch.inf
-        with card.forbidding_waits() if count == 3 else nullcontext():
-            scaler.step(loop.optimizer, loss=loss)
-        scaler.update()
+def test_so_does_one_that_overflows_the_loss_scale_which_is_then_halved(office, card):
+    loop, scales = Loop(office, card, loss_scale=2.0**10), []
+    loop.step(card.forbidding_waits(), loop.with_gradient(torch.inf))
+    loop.go_to(2)
     loop.assert_is_sgd()
     loop.assert_drops(scaler=1)
+    loop.step(spoil=lambda mean: mean.register_hook(scales.append) and mean)
+    assert scales == [2.0**9]
 
 
 def test_a_batch_that_turns_out_to_have_no_tokens_adds_only_its_rows(office, card):
     loop = Loop(office, card)
-    (loss := loop.loss(torch.full_like(LABELS, -100))).backward()
+    loop.step(card.forbidding_waits(), labels=torch.full_like(LABELS, -100))
     unlabelled = loop.rows
-    with card.forbidding_waits():
-        loop.optimizer.step(loss=loss)
     loop.go_to(1)
     counted = [one for seal in loop.seals for one in seal.contributions]
     rows = loop.optimizer.rows_of(at for one in counted for at in one.ids)
@@ -175,85 +187,72 @@ def test_a_card_that_gives_only_garbage_for_a_while_closes_no_epoch_and_then_goe
     loop = Loop(office, card)
     loop.go_to(1)
     for _ in range(100):
-        (torch.nan * loop.loss()).backward()
-        loop.optimizer.step()
+        loop.step(spoil=lambda mean: torch.nan * mean)
     assert loop.optimizer.epoch == 1
     loop.go_to(3)
     loop.assert_is_sgd()
     loop.assert_drops(not_finite=100)
 
 
+EDITS = {
+    "signs": torch.Tensor.neg_,
+    "rows": lambda it: it.copy_(it.flip(0)),
+    "one value": lambda it: it[99, 99].add_(1e-6),
+}
+
+
 @pytest.mark.parametrize("name", ["head", "frozen"])
-@pytest.mark.parametrize("edit", [torch.Tensor.neg_, lambda it: it.copy_(it.flip(1)), lambda it: it[99, 99].add_(1e-6)])
-def test_an_edit_that_pytorch_does_not_count_is_caught_before_the_sum_leaves(office, card, name, edit):
+@pytest.mark.parametrize("edit", EDITS.values(), ids=EDITS)
+def test_an_edit_that_pytorch_does_not_count_costs_the_batches_until_it_is_known(office, card, name, edit):
     loop = Loop(office, card)
-    edit(uncounted(getattr(loop.model, name).weight))
+    edit(getattr(loop.model, name).weight.data)
     with pytest.warns(UserWarning, match="they are restored"):
+        loop.step(card.forbidding_waits())
         loop.go_to(1)
-    loop.wait_for_drops()
-    lost = loop.optimizer.status()["drop_reasons"]["parameters_changed"]
-    # The next costs one batch.
-    loop.step()
-    edit(uncounted(getattr(loop.model, name).weight))
-    with pytest.warns(UserWarning, match="they are restored"):
-        loop.go_to(2)
-    loop.assert_drops(parameters_changed=lost + 1)
+    assert loop.wait_for_drops() and "parameters_changed" in loop.optimizer.status()["drop_reasons"]
+    loop.go_to(2)
     loop.assert_is_sgd()
 
 
 @pytest.mark.parametrize("name", ["head", "frozen"])
 @pytest.mark.parametrize("is_on_card", [True, False])
-def test_so_is_one_that_is_undone_after_a_step(office, card, monkeypatch, name, is_on_card):
-    """As when a loop swaps averaged weights in, and is late to swap them out."""
+def test_an_edit_of_one_value_that_is_undone_after_a_batch_costs_just_that(office, card, monkeypatch, name, is_on_card):
     if not is_on_card:
         monkeypatch.setattr(devices, "at", functools.cache(devices.Processor))
-        monkeypatch.setattr(edits, "ALWAYS_READ_VALUES", 0)
         card = devices.at(torch.device("cpu"))
     loop = Loop(office, card)
-    weights = uncounted(getattr(loop.model, name).weight)
+    row = getattr(loop.model, name).weight.data[7]
     with pytest.warns(UserWarning, match="they are restored"):
-        before = weights.clone()
-        weights.neg_()
+        before = row.clone()
+        row[5] += 1e-3
         loop.step()
-        weights.copy_(before)
+        row.copy_(before)
         loop.go_to(2)
     loop.assert_is_sgd()
+    loop.assert_drops(parameters_changed=1)
 
 
-def test_so_is_one_that_a_new_state_would_overwrite_while_its_sum_stays_open(office, card):
-    """An edit makes the gradient of `marker` other than zero. Until then each step has a whole epoch's rows, so that
-    the epoch which the loop waits for needs no top-up."""
-    model = nn.ParameterDict({name: torch.zeros(1) for name in ("edited", "marker", "moving")})
-    office.init(model, rows=4096, staleness=1, target_samples=64, codec="f32")
-    optimizer = office.first(model.to(card.place))
-    batches, has_edited = iter(optimizer.sampler(range(4096), 1)), False
-    # The sum is not fetched, and so not compared, until that state is loaded.
-    node, edited_at = optimizer._node, None
-    optimizer._sums._node = Mock(wraps=node, wait_for_cut=lambda: node.wait_for_cut() and optimizer.epoch != edited_at)
-    with pytest.warns(UserWarning, match="they are restored"):
-        while not has_edited or optimizer.epoch < has_edited + 2:
-            if not has_edited and optimizer.epoch >= edits.FIRST_STEPS and optimizer.tag == optimizer.epoch + 2:
-                wait_until(lambda: optimizer.status()["epoch"] > optimizer.epoch)
-                uncounted(model["edited"]).fill_(1)
-                has_edited, edited_at = optimizer.tag, optimizer.epoch
-            (model["edited"] * model["marker"] + model["moving"]).sum().backward()
-            optimizer.step(batches=len(list(islice(batches, 1 if has_edited else 64))))
-    assert model["marker"].item() == 0
-
-
-@pytest.mark.parametrize("name", ["head", "frozen"])
-def test_an_edit_of_one_value_through_data_costs_its_sum_though_it_is_undone(office, card, name):
+@pytest.mark.filterwarnings("ignore:the loop changed")
+def test_a_buffer_that_batches_begin_to_change_is_refused_before_one_of_them_counts(office, card):
     loop = Loop(office, card)
-    row = getattr(loop.model, name).weight.data[7]
-    loop.step(card.forbidding_waits())
-    before = row.clone()
-    row[5] = 50
-    with pytest.warns(UserWarning, match="they are restored"):
-        loop.step()
-    row.copy_(before)
+    with pytest.raises(swarmstep.ModelMismatchError, match="shift has changed here"):
+        for _ in range(100):
+            loop.model.shift += 1
+            loop.step()
+    loop.begin()
     loop.go_to(2)
     loop.assert_is_sgd()
-    loop.assert_drops(parameters_changed=edits.FIRST_STEPS + 2)
+
+
+def test_a_new_state_does_not_hide_an_edit_of_a_frozen_parameter(office, card):
+    loop = Loop(office, card)
+    loop.go_to(1)
+    loop.model.frozen.bias.data.add_(1)
+    loop.optimizer._prepare_load()
+    loop.optimizer._load(*loop.optimizer._node.wait().take_planes())
+    with pytest.warns(UserWarning, match="they are restored"):
+        loop.go_to(3)
+    loop.assert_is_sgd()
 
 
 def test_a_model_may_be_moved_to_the_card_after_it_has_joined(office, card, monkeypatch):
@@ -264,17 +263,20 @@ def test_a_model_may_be_moved_to_the_card_after_it_has_joined(office, card, monk
     model.to(card.place).double()
     with warnings.catch_warnings():
         warnings.simplefilter("error")
-        model(TEXT[:16].to(card.place), LABELS[:16].to(card.place)).backward()
-        optimizer.step(samples=16)
+        next(optimizer.minimize(loss_of, range(len(TEXT)), 16, collate=list))
     assert optimizer.epoch == 1
 
 
 def test_a_stream_that_repeats_a_batch_is_noticed_there_too(office, card):
+    def loss(model, batch):
+        text, labels = (it.to(card.place, non_blocking=True) for it in batch)
+        return model(text, labels), (labels != -100).sum()
+
     office.init(Net())
-    optimizer = office.first(model := Net().to(card.place))
-    for row in (0, 1, 2, 0, 3):
-        model(TEXT[[row]].to(card.place), LABELS[[row]].to(card.place)).backward()
-        optimizer.step(samples=4)
+    optimizer = office.first(Net().to(card.place))
+    rows = [4 * batch + at for batch in (0, 1, 2, 0, 3) for at in range(4)]
+    batches = optimizer.minimize(loss, zip(TEXT[rows], LABELS[rows], strict=True), 4)
+    list(batches)
     assert optimizer.epoch == 1
     assert wait_until(lambda: optimizer.status()["drop_reasons"]) == {"repeated": 1}
 
@@ -295,16 +297,15 @@ def test_an_interrupt_between_telling_the_node_and_adding_leaves_no_sample_witho
             *((verdict.Verdict, "add") if when == "halfway" else (loop.optimizer._sums, "_sum_of")), be_interrupted
         )
         loop.step()
+    loop.begin()
     loop.go_to(2)
     loop.assert_is_sgd()
 
 
 def test_a_sum_is_handed_over_while_the_loop_is_elsewhere(office, card):
     office.init(Net(), rows=len(TEXT), staleness=1)
-    optimizer = office.first(model := Net().to(card.place))
-    rows = next(iter(optimizer.sampler(TEXT, optimizer.run.target)))
-    model(TEXT[rows].to(card.place), LABELS[rows].to(card.place)).backward()
-    optimizer.step()
+    optimizer = office.first(Net().to(card.place))
+    next(optimizer.minimize(loss_of, range(len(TEXT)), optimizer.run.target, collate=list))
     wait_until(lambda: optimizer.status()["epoch"] == 1)
 
 
@@ -322,8 +323,7 @@ def test_a_sum_whose_download_fails_is_not_offered(office, card, monkeypatch, pi
     monkeypatch.setattr(card, "download", break_off)
     with pytest.raises(RuntimeError, match="fell off"):
         loop.go_to(3)
-    loop.model.zero_grad()
-    loop.optimizer.skip()
+    loop.begin()
     loop.go_to(3)
     loop.assert_is_sgd()
     assert loop.wait_for_drops() > 0
@@ -344,12 +344,3 @@ def test_a_state_is_loaded_on_the_loops_own_stream(office, card, monkeypatch):
     monkeypatch.setattr(card, "upload", lambda *given: (used.append(vars(current).get("stream")), upload(*given)))
     loop.go_to(1)
     assert used and all(it == runtime.current_stream(card.place) for it in used)
-
-
-def test_the_flag_of_an_edit_is_read_only_after_the_look_that_sets_it(card, monkeypatch):
-    sample, followed = edits._Sample([torch.zeros(4, device=card.place)]), []
-    with monkeypatch.context() as patch:
-        patch.setattr(card, "mark", lambda: "after the look")
-        sample.look()
-    monkeypatch.setattr(type(card._runtime.current_stream()), "wait_event", lambda _, mark: followed.append(mark))
-    assert not sample.has_differed() and followed == ["after the look"]

@@ -2,7 +2,6 @@
 
 import json
 import warnings
-from itertools import islice
 from pathlib import Path
 
 import datasets
@@ -12,10 +11,11 @@ import swarmstep
 import torch
 from runs import wait_until
 from swarmstep.data import checks, fingerprint, trainers
-from test_fingerprint import IMAGES, ROWS, SHUFFLED, SWAPPED, TOKENS, Made, begin
+from swarmstep.training.learner import Learner
+from test_fingerprint import IMAGES, ROWS, SHUFFLED, SWAPPED, TOKENS, Made, any_loss, begin, train
 from test_row_hashes import stored_rows
 from torch import nn
-from torch.utils.data import DataLoader, Dataset, Subset
+from torch.utils.data import Dataset, Subset
 
 pytestmark = pytest.mark.filterwarnings("error::UserWarning")
 
@@ -59,18 +59,13 @@ def test_a_damaged_file_of_hashes_costs_only_a_pass(office, damage):
         peer.draw(4, data=TOKENS[SHUFFLED])
 
 
-def train(optimizer, loader, batches=8):
-    for _ in islice(loader, batches):
-        optimizer.skip()
-
-
 def test_a_hugging_face_data_set_is_drawn_from_and_a_shuffled_one_is_not(office):
     data = datasets.Dataset.from_dict({"ids": TOKENS.tolist()}).with_format("torch")
     optimizer, shuffled = office.first(begin(office, data)), data.shuffle(seed=0)
-    train(optimizer, DataLoader(data, batch_sampler=optimizer.sampler(data, 4)))
+    train(optimizer, data, batches=8)
     for checked in (shuffled, data):
         with pytest.raises(swarmstep.DataSetError, match="same order"):
-            train(optimizer, DataLoader(shuffled, batch_sampler=optimizer.sampler(checked, 4)))
+            train(optimizer, shuffled, batches=8, rows=checked)
 
 
 @pytest.mark.parametrize("organiser_gives_the_column", [True, False])
@@ -97,15 +92,15 @@ class Holder(Dataset):
         return self.make(self.rows[row])
 
 
-def test_a_class_of_its_own_is_checked_by_what_it_holds_and_is_read_only_by_the_loader(office):
+def test_a_class_of_its_own_is_checked_by_what_it_holds_and_the_check_reads_none_of_it(office):
     optimizer = office.first(begin(office, IMAGES))
     for make in (lambda it: it, lambda it: it + torch.randn(8, 8), lambda it: (it.float(), 1), lambda it: {"x": it}):
         data = Holder(IMAGES, make)
-        train(optimizer, DataLoader(data, batch_sampler=optimizer.sampler(data, 4)))
+        train(optimizer, data, batches=8)
         assert data.reads == 8 * 4
         for wrong in (Holder(IMAGES[SWAPPED], make), Subset(data, SHUFFLED)):
             with pytest.raises(swarmstep.DataSetError, match="same order"):
-                train(optimizer, DataLoader(wrong, batch_sampler=optimizer.sampler(wrong, 4)), ROWS)
+                train(optimizer, wrong, batches=ROWS)
 
 
 @pytest.mark.parametrize("workers", [0, 2])
@@ -116,10 +111,7 @@ def test_loaders_that_sort_replace_or_add_rows_are_not_refused(office, workers):
         (Made(lambda row: IMAGES[row - (row % 64 == 1)]), None),
         (Made(lambda row: (IMAGES[row] + 1, IMAGES[SHUFFLED[row]])), None),
     ]:
-        options = {"collate_fn": collate, "num_workers": workers, "persistent_workers": workers > 0}
-        loader = DataLoader(data, batch_sampler=optimizer.sampler(data, 8, batches=1), **options)
-        for _ in range(3):
-            train(optimizer, loader)
+        assert len(train(optimizer, data, 8, batches=3, collate=collate, num_workers=workers)) == 3
 
 
 def test_nor_is_a_class_that_holds_other_data_or_changes_what_it_holds(office):
@@ -127,7 +119,7 @@ def test_nor_is_a_class_that_holds_other_data_or_changes_what_it_holds(office):
     scaled, changing = Holder(IMAGES * 2), Holder(IMAGES.clone(), lambda it: it.mul_(2))
     for data in (scaled, changing):
         with pytest.warns(UserWarning, match="not compared"):
-            train(optimizer, DataLoader(data, batch_sampler=optimizer.sampler(data, 64)), 64)
+            train(optimizer, data, 64, batches=64)
 
 
 def test_a_run_with_a_fingerprint_of_the_first_format_keeps_its_check(office):
@@ -263,8 +255,10 @@ def test_rows_that_cannot_be_compared_bring_a_warning(office):
 
 
 def test_batches_that_were_drawn_ahead_and_never_used_are_drawn_again(office):
-    office.init(model := nn.Linear(1, 1), rows=len(data := torch.arange(2000.0)[:, None]))
-    with warnings.catch_warnings():
-        warnings.simplefilter("ignore")
-        sampler = office.first(model).sampler(data, 4, ahead=2)
-        assert list(islice(sampler, 3))[1:] == list(islice(sampler, 2))
+    office.init(model := nn.Linear(1, 1), rows=2000)
+    learner = Learner(office.first(model), any_loss, range(2000), 4, experiments=False)
+    batches = learner.batches(num_workers=1, prefetch_factor=2)
+    next(batches)
+    ahead = list(learner._feed._draws.waiting)
+    batches.close()
+    assert len(ahead) == 2 and [it.ids for it in learner.batches(2)] == ahead

@@ -12,8 +12,9 @@ import swarmstep
 import torch
 from runs import COMMAND
 from swarmstep.data import fingerprint, summary
+from swarmstep.training.learner import Learner
 from torch import nn
-from torch.utils.data import ConcatDataset, DataLoader, Dataset, Subset, TensorDataset
+from torch.utils.data import ConcatDataset, Dataset, Subset, TensorDataset
 
 ROWS = 1024
 _numbers = np.random.default_rng(0)
@@ -46,6 +47,16 @@ def compare(tmp_path):
     return compare
 
 
+def any_loss(model, _batch):
+    return model.weight.sum() * 0, 1
+
+
+def train(optimizer, data, size=4, batches=1, **more):
+    """Reads so many batches as `minimize` does, and gives them."""
+    learner = Learner(optimizer, any_loss, data, size, experiments=False, **more)
+    return [drawn.batch for drawn in learner.batches(batches)]
+
+
 def begin(office, data):
     office.folder.mkdir(exist_ok=True)
     swarmstep.save_fingerprint(data, office.folder / "rows.json")
@@ -56,15 +67,14 @@ def begin(office, data):
 @pytest.mark.parametrize("workers", [0, 2])
 def test_a_peer_with_the_rows_in_another_order_is_refused_and_keeps_nobody_out(office, workers):
     first = office.first(begin(office, IMAGES))
-    ben = office.join("ben", first.address, model := nn.Linear(1, 1))
+    ben = office.join("ben", first.address, nn.Linear(1, 1))
     wrong = IMAGES.flip(0)
-    loader = DataLoader(wrong, batch_sampler=first.sampler(wrong, 16), num_workers=workers)
     for _ in range(2):
         with pytest.raises(swarmstep.DataSetError, match="same order"):
-            next(iter(loader))
-    for batch in DataLoader(IMAGES, batch_sampler=ben.sampler(IMAGES, 16), num_workers=workers):
-        model(batch.float().view(-1, 1)).mean().backward()
-        ben.step()
+            train(first, wrong, 16, num_workers=workers)
+    for _ in ben.minimize(
+        lambda model, batch: (model(batch.float().view(-1, 1)).mean(), len(batch)), IMAGES, 16, num_workers=workers
+    ):
         if ben.epoch >= 1:
             break
 
@@ -311,9 +321,9 @@ def test_a_dictionarys_keys_are_warned_of(compare):
 def test_a_loader_whose_own_data_set_has_another_length_is_refused(office, workers):
     optimizer, longer = office.first(begin(office, IMAGES)), torch.cat([IMAGES[:100], IMAGES])
     with pytest.raises(swarmstep.DataSetError, match="Subset"):
-        next(iter(DataLoader(longer, batch_sampler=optimizer.sampler(IMAGES, 4), num_workers=workers)))
+        train(optimizer, longer, rows=IMAGES, num_workers=workers)
     cut = Subset(longer, range(100, 100 + ROWS))
-    assert len(next(iter(DataLoader(cut, batch_sampler=optimizer.sampler(IMAGES, 4), num_workers=workers)))) == 4
+    assert len(train(optimizer, cut, rows=IMAGES, num_workers=workers)[0]) == 4
 
 
 def test_files_may_be_spread_over_two_disks(compare):
@@ -392,8 +402,7 @@ def test_each_worker_is_set_up_once_and_rows_that_the_loader_wraps_are_compared(
         assert torch.utils.data.get_worker_info().dataset.rows
 
     def first_batch(data):
-        sampler, wrapped = optimizer.sampler(data, 4), Made(data.__getitem__)
-        return next(iter(DataLoader(wrapped, batch_sampler=sampler, num_workers=1, worker_init_fn=set_up)))
+        return train(optimizer, Made(data.__getitem__), rows=data, num_workers=1, worker_init_fn=set_up)
 
     first_batch(Subset(IMAGES, range(ROWS)))
     assert calls.value == 1
@@ -448,7 +457,7 @@ def test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused(office):
 def test_a_shuffled_data_set_of_a_class_of_its_own_is_refused(office, workers):
     optimizer, data = office.first(begin(office, IMAGES)), Made(lambda row: IMAGES[SHUFFLED[row]])
     with pytest.raises(swarmstep.DataSetError):
-        next(iter(DataLoader(data, batch_sampler=optimizer.sampler(data, 4), num_workers=workers)))
+        train(optimizer, data, num_workers=workers)
 
 
 def test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused(compare):

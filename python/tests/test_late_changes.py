@@ -3,6 +3,7 @@
 import pytest
 import swarmstep
 import torch
+from by_hand import hand_in
 from torch import nn
 from torch.nn.utils import parametrizations, prune
 
@@ -16,8 +17,7 @@ def joined(office):
 
 
 def step(model, optimizer):
-    model(torch.rand(2)).sum().backward()
-    optimizer.step(samples=16)
+    hand_in(optimizer, model(torch.rand(2)).sum())
 
 
 def test_a_layer_that_is_frozen_is_refused(joined):
@@ -26,14 +26,6 @@ def test_a_layer_that_is_frozen_is_refused(joined):
     with pytest.raises(swarmstep.ModelMismatchError, match=r"0\.bias.* is frozen here and trained in the run"):
         step(model, optimizer)
     assert optimizer.epoch == 1
-
-
-def test_but_not_if_it_has_its_gradient_already_even_one_of_zeros(joined):
-    model, optimizer = joined
-    model(torch.zeros(2)).sum().backward()
-    model[0].requires_grad_(False)
-    optimizer.step(samples=16)
-    assert optimizer.epoch == 2
 
 
 def test_a_layer_that_is_unfrozen_brings_one_warning(joined):

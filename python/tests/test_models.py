@@ -8,6 +8,7 @@ import warnings
 import pytest
 import swarmstep
 import torch
+from by_hand import hand_in
 from runs import SGD, command
 from safetensors.torch import load_file
 from torch import nn
@@ -40,8 +41,7 @@ def assert_steps_as_alone(office, original, model, optimizer, images=IMAGES, ato
     original(IMAGES).backward()
     torch.optim.SGD(original.parameters(), lr=1.0).step()
     while not optimizer.epoch:
-        model(images).backward()
-        optimizer.step(samples=16)
+        next(optimizer.minimize(lambda model, batch: (model(batch), len(batch)), iter(images), 16))
     expected = original.eval()(IMAGES)
     torch.testing.assert_close(model.eval()(images).float(), expected, atol=atol, rtol=0)
     optimizer.close()
@@ -88,7 +88,7 @@ BUILDS = {
 def test_a_model_is_the_organisers_and_steps_as_it_does_however_it_is_built(office, build):
     original, model = Net(), Net()
     build(original), build(model)
-    office.init(original)
+    office.init(original, averaged=[name for name, _ in original.named_buffers() if name.endswith(("_u", "_v"))])
     assert_steps_as_alone(office, original, model, office.first(model))
 
 
@@ -174,16 +174,14 @@ def test_a_write_that_changes_no_value_costs_no_batch(office):
     with torch.no_grad():
         model.bias.clamp_(-100, 100)
     model.load_state_dict(model.state_dict())
-    model(torch.ones(1)).backward()
-    optimizer.step(samples=16)
+    hand_in(optimizer, model(torch.ones(1)))
     assert optimizer.epoch == 1
 
 
 def test_an_export_with_the_optimizer_carries_unsaved_buffers_into_the_next_run_and_another_says_what_it_lacks(office):
     office.init(Net())
     with office.first(trained := Net()) as optimizer:
-        trained(IMAGES).backward()
-        optimizer.step(samples=16)
+        hand_in(optimizer, trained(IMAGES))
     for name, options in [("whole", ["--optimizer"]), ("plain", [])]:
         export(office, *options)
         after = type(office)(office.folder / name, office.cleanup)

@@ -1,18 +1,24 @@
 """`swarmstep.Optimizer` beside PyTorch's own optimizers, in the loops that people write."""
 
 import copy
+import random
+import threading
+import warnings
 from collections import Counter
-from contextlib import suppress
-from types import SimpleNamespace
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count, cycle, islice
 
+import numpy as np
 import pytest
 import swarmstep
 import torch
 from runs import command, wait_until
 from safetensors.torch import load_file
+from swarmstep.training import learner, objective
+from swarmstep.training.objective import is_experimenting
 from torch import nn
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
-from torch.utils.data import DataLoader
+from torch.utils.data import IterableDataset
 
 DATA = torch.randint(10, (256, 3), generator=torch.Generator().manual_seed(0))
 ADAMW = '[optimizer]\nkind = "adamw"\nlr = 0.01\neps = 1e-6\nweight_decay = 0.1\n'
@@ -38,14 +44,18 @@ class Net(nn.Module):
         return nn.functional.cross_entropy(self.head(self.hidden(x).tanh()), rows[:, 2])
 
 
+def loss(model, batch):
+    return model(batch), len(batch)
+
+
 def begin(office, *tables, model=None, batch_size=4, **keys):
     """The organiser's model, and a volunteer's model, optimizer and batches. The two are not born alike."""
     torch.manual_seed(1)
     original = Net()
-    office.init(original, *tables, rows=len(DATA), **keys)
+    office.init(original, *tables, rows=len(DATA), averaged=[] if keys.get("unshared_buffers") else ["calls"], **keys)
     model = model or Net()
     optimizer = office.first(model)
-    return original, model, optimizer, iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, batch_size)))
+    return original, model, optimizer, optimizer.minimize(loss, DATA, batch_size)
 
 
 def counted(optimizer):
@@ -81,10 +91,8 @@ def test_groups_and_tied_frozen_and_unused_parameters_step_as_in_adamw_on_batche
     assert_same_parameters(model, original, atol=0)
     assert [(group["lr"], len(group["params"])) for group in optimizer.param_groups] == [(0.01, 2), (0.03, 2)]
     unused = model.unused.clone()
-    for rows in DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, [1, 6, 3]), num_workers=2):
-        optimizer.zero_grad()
-        model(rows).backward()
-        optimizer.step()
+    for batches in cycle([optimizer.minimize(loss, DATA, size, num_workers=1) for size in (1, 6, 3)]):
+        next(batches)
         if optimizer.epoch == 4:
             break
     hidden = {"params": original.hidden.parameters(), "lr": 0.03, "weight_decay": 0}
@@ -101,269 +109,177 @@ def test_buffers_are_loaded_and_are_then_the_runs_unless_it_leaves_them_to_each_
     assert torch.equal(model.shift, original.shift)
     steps = 0
     while optimizer.epoch < 2:
-        model(next(batches)).backward()
-        optimizer.step()
+        next(batches)
         steps += 1
     assert model.calls == 7 + (steps if unshared else 2)
     assert torch.equal(model.shift, original.shift)
 
 
-def test_accumulated_batches_skipped_batches_and_closures_count_the_right_rows(office):
-    original, model, optimizer, batches = begin(office)
-    while optimizer.epoch < 3:
-        for _ in range(3):
-            (model(next(batches)) / 3).backward()
-        optimizer.step(batches=3)
-        model(next(batches)).backward()
-        optimizer.skip()
-        optimizer.step(lambda: (loss := model(next(batches)), loss.backward())[0])
-    assert_is_sgd(original, model, optimizer)
+def train_to(optimizer, epoch, batches):
+    """Gives what was yielded."""
+    return [next(batches) for _ in iter(lambda: optimizer.epoch >= epoch, True)]
 
 
-@pytest.mark.parametrize("has_gradient", [False, True])
-def test_a_batch_may_be_skipped_in_the_middle_of_an_accumulation(office, has_gradient):
-    """If its gradient is among the others' already, that step is dropped."""
-    original, model, optimizer, batches = begin(office)
-    steps = 0
-    while optimizer.epoch < 3:
-        (model(next(batches)) / 2).backward()
-        if (steps := steps + 1) % 2 or not has_gradient:
-            loss = model(next(batches))
-            if has_gradient:
-                loss.backward()
-            optimizer.skip()
-        (model(next(batches)) / 2).backward()
-        optimizer.step(batches=2)
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_a_handler_of_ctrl_c_need_only_clear_the_gradients(office):
-    original, model, optimizer, batches = begin(office)
-    interrupts = [KeyboardInterrupt]
-    while optimizer.epoch < 3:
-        try:
-            model(next(batches)).backward()
-            if interrupts:
-                raise interrupts.pop()
-            optimizer.step()
-        except KeyboardInterrupt:
-            optimizer.zero_grad()
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_accumulating_without_saying_so_is_an_error(office):
-    _, model, optimizer, batches = begin(office)
-    with pytest.raises(swarmstep.DataSetError, match=r"step\(batches=N\)"):
-        for _ in range(10):
-            (model(next(batches)) + model(next(batches))).backward()
-            optimizer.step()
-
-
-def test_a_loader_that_is_begun_again_forgets_the_batches_that_it_had_drawn_ahead(office):
+def test_each_batchs_loss_is_yielded_and_one_that_is_left_out_counts_for_nothing(office):
     original, model, optimizer, _ = begin(office)
-    loader = DataLoader(
-        DATA, batch_sampler=optimizer.sampler(DATA, 4, batches=9), num_workers=1, persistent_workers=True
-    )
-    assert len(loader) == 9
-    while optimizer.epoch < 4:
-        stop_early = optimizer.epoch == 0
-        for rows in loader:
-            model(rows).backward()
-            optimizer.step()
-            if stop_early:
-                break
+    means, numbers = [], count()
+
+    def choosy(model, batch):
+        if not is_experimenting():
+            means.append(None if next(numbers) % 3 == 0 else model(batch).item())
+            model.calls -= int(means[-1] is not None)
+        return loss(model, batch) if is_experimenting() or means[-1] is not None else None
+
+    assert train_to(optimizer, 3, optimizer.minimize(choosy, DATA, 4)) == means and None in means
+    assert optimizer.status()["drop_reasons"].keys() <= {"missed_epoch"}
     assert_is_sgd(original, model, optimizer)
 
 
-@pytest.mark.parametrize("unscale_first", [False, True])
-def test_the_stock_grad_scaler_works_and_the_rows_of_a_skipped_step_are_not_counted(office, unscale_first):
-    original, model, optimizer, batches = begin(office)
-    scaler, steps = torch.amp.GradScaler("cpu", init_scale=2.0**20), 0
-    while optimizer.epoch < 3:
-        scaler.scale(model(next(batches))).backward()
-        steps += 1
-        if steps % 3 == 0:
-            model.hidden.bias.grad[0] = torch.inf
-        if unscale_first:
-            scaler.unscale_(optimizer)
-        scaler.step(optimizer)
-        scaler.update()
-    assert scaler.get_scale() == 2.0 ** (20 - steps // 3) < 2.0**20
-    assert_is_sgd(original, model, optimizer)
-
-
-class Forwarding:
-    def __init__(self, inner):
-        self.inner = inner
-
-    def __getattr__(self, name):
-        return getattr(self.inner, name)
-
-    def step(self):
-        return self.inner.step()
-
-
-class Posing(Forwarding, swarmstep.Optimizer):
-    """Like Lightning's, it inherits the methods of what it wraps."""
-
-
-@pytest.mark.parametrize("unscale_first", [False, True])
-@pytest.mark.parametrize("wrap", [Forwarding, Posing])
-def test_so_it_does_if_it_is_given_a_wrapper(office, wrap, unscale_first):
-    original, model, optimizer, batches = begin(office)
-    scaler, wrapper, steps = torch.amp.GradScaler("cpu", init_scale=2.0**12), wrap(optimizer), 0
-    while optimizer.epoch < 3:
-        scaler.scale(model(next(batches))).backward()
-        steps += 1
-        if steps % 3 == 0:
-            model.hidden.bias.grad[0] = torch.inf
-        if unscale_first:
-            scaler.unscale_(wrapper)
-        scaler.step(wrapper)
-        scaler.update()
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_a_scaler_that_is_disabled_may_be_given_one_too(office):
-    original, model, optimizer, batches = begin(office)
-    scaler = torch.amp.GradScaler("cpu", enabled=False)
-    while optimizer.epoch < 2:
-        scaler.scale(model(next(batches))).backward()
-        scaler.step(Forwarding(optimizer))
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_after_an_interrupt_behind_a_wrapper_that_forwards_nothing_the_next_gradient_is_unscaled(office):
-    original, model, optimizer, batches = begin(office)
-    scaler = torch.amp.GradScaler("cpu", init_scale=2.0**4)
-    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step)
-
-    def interrupt(*_):
-        hook.remove()
-        raise KeyboardInterrupt
-
-    hook = optimizer.register_step_post_hook(interrupt)
-    while optimizer.epoch < 3:
-        with suppress(KeyboardInterrupt):
-            scaler.scale(model(next(batches))).backward()
-            scaler.step(wrapper)
-            scaler.update()
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code(office):
-    original, model, optimizer, batches = begin(office)
-    scaler, interrupts = torch.amp.GradScaler("cpu", init_scale=2.0**4), [KeyboardInterrupt]
-
-    def step():
-        optimizer.step()
-        if interrupts:
-            raise interrupts.pop()
-
-    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=step)
-    while optimizer.epoch < 3:
-        try:
-            scaler.scale(model(next(batches))).backward()
-            scaler.step(wrapper)
-            scaler.update()
-        except KeyboardInterrupt:
-            optimizer.zero_grad()
-    assert_is_sgd(original, model, optimizer)
-
-
-@pytest.mark.parametrize("interrupted", [{0}, {2}, {2, 3}], ids=["first", "later", "twice"])
-def test_and_if_it_came_before_the_wrapper_had_passed_the_step_on(office, interrupted):
-    original, model, optimizer, batches = begin(office)
-    scaler, calls = torch.amp.GradScaler("cpu", init_scale=2.0**4), iter(range(10**6))
-
-    def step():
-        if next(calls) in interrupted:
-            raise KeyboardInterrupt
-        optimizer.step()
-
-    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=step)
-    while optimizer.epoch < 3:
-        try:
-            scaler.scale(model(next(batches))).backward()
-            scaler.step(wrapper)
-            scaler.update()
-        except KeyboardInterrupt:
-            optimizer.skip()
-    assert_is_sgd(original, model, optimizer)
-
-
-@pytest.mark.parametrize("interrupted", [0, 3])
-def test_and_if_it_came_after_the_loop_itself_had_unscaled(office, interrupted):
-    original, model, optimizer, batches = begin(office)
-    scaler, count = torch.amp.GradScaler("cpu", init_scale=2.0**4), 0
-    while optimizer.epoch < 3:
-        scaler.scale(model(next(batches))).backward()
-        if count == interrupted:
-            scaler.unscale_(optimizer)
-            optimizer.skip()
-        else:
-            scaler.step(optimizer)
-            scaler.update()
-        count += 1
-    assert_is_sgd(original, model, optimizer)
-
-
-@pytest.mark.parametrize("interrupted", [0, 1, 4, 5])
-@pytest.mark.parametrize("in_turn", [True, False])
-def test_and_if_the_last_step_was_another_scalers(office, in_turn, interrupted):
-    original, model, optimizer, batches = begin(office)
-    wrapper, scalers = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step), {}
-    for count in range(50):
-        key = count % 2 if in_turn else count // 4
-        if key not in scalers:
-            scalers = (scalers if in_turn else {}) | {key: torch.amp.GradScaler("cpu", init_scale=2.0**4)}
-        try:
-            scalers[key].scale(model(next(batches))).backward()
-            if count == interrupted:
-                scalers[key].unscale_(wrapper)
-                raise KeyboardInterrupt
-            scalers[key].step(wrapper)
-            scalers[key].update()
-        except KeyboardInterrupt:
-            optimizer.zero_grad()
-            optimizer.skip()
-        if count > interrupted + 2 and optimizer.epoch >= 3:
-            break
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_a_loop_may_make_a_new_scaler_for_each_batch(office):
-    original, model, optimizer, batches = begin(office)
-    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step)
-    for _ in range(50):
-        scaler = torch.amp.GradScaler("cpu", init_scale=2.0**4)
-        scaler.scale(model(next(batches))).backward()
-        scaler.step(wrapper)
-        if optimizer.epoch >= 3:
-            break
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_a_step_is_dropped_if_an_interrupt_has_cost_it_one_of_its_batches(office):
-    original, model, optimizer, batches = begin(office)
-    interrupts = [KeyboardInterrupt]
-    while optimizer.epoch < 3:
-        for _ in range(2):
-            try:
-                (model(next(batches)) / 2).backward()
-                if interrupts:
-                    raise interrupts.pop()
-            except KeyboardInterrupt:
-                optimizer.zero_grad()
-        optimizer.step(batches=2)
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_a_sampler_that_has_been_replaced_gives_no_rows(office):
+def test_a_loss_that_takes_the_epoch_is_given_its_parameters(office):
     _, _, optimizer, _ = begin(office)
-    one, other = optimizer.sampler(DATA, 4), optimizer.sampler(DATA, 4)
-    with pytest.raises(swarmstep.DataSetError, match="replaced"):
-        next(zip(one, other, strict=True))
+    given = set()
+
+    def scheduled(model, batch, epoch):
+        given.add((epoch, optimizer.epoch))
+        return loss(model, batch)
+
+    train_to(optimizer, 3, optimizer.minimize(scheduled, DATA, 4))
+    assert given == {(0, 0), (1, 1), (2, 2)}
+
+
+@pytest.mark.parametrize("error", [KeyboardInterrupt, torch.OutOfMemoryError])
+@pytest.mark.parametrize("is_in_backward", [False, True])
+def test_after_an_exception_in_a_batch_the_loop_may_begin_again(office, error, is_in_backward):
+    original, model, optimizer, _ = begin(office)
+    numbers = count()
+
+    def fail(_=None):
+        raise error
+
+    def failing(model, batch):
+        mean = model(batch)
+        if not is_experimenting() and next(numbers) in (2, 5):
+            # By then the other term has left its gradient in the model.
+            (early := model.unused * 1).register_hook(fail)
+            return model.hidden.bias.sum() + early.sum() + mean if is_in_backward else fail(), len(batch)
+        return mean, len(batch)
+
+    for _ in range(2):
+        with pytest.raises(error):
+            list(optimizer.minimize(failing, DATA, 4))
+    train_to(optimizer, 3, optimizer.minimize(failing, DATA, 4))
+    assert model.calls == 7 + 3
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_loop_that_calls_minimize_for_each_pass_is_checked_once_and_may_turn_gradients_off_around_it(office):
+    original, model, optimizer, _ = begin(office)
+    calls = []
+
+    def noted(model, batch):
+        calls.append(is_experimenting())
+        return loss(model, batch)
+
+    with torch.no_grad():
+        while optimizer.epoch < 3:
+            list(islice(optimizer.minimize(noted, DATA, 4, num_workers=1), 3))
+    assert calls[0] and not any(calls[calls.index(False) :])
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_loss_scale_falls_until_no_gradient_overflows_and_grows_again(office, monkeypatch):
+    monkeypatch.setattr(objective, "BATCHES_BEFORE_GROWTH", 5)
+    original, model, optimizer, _ = begin(office)
+    scales = []
+
+    def overflowing(model, batch):
+        def note(scale):
+            scales.extend([] if is_experimenting() else [scale.item()])
+            return scale * (torch.inf if scale > 2**10 else 1)
+
+        (mean := model(batch)).register_hook(note)
+        return mean, len(batch)
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", UserWarning)
+        train_to(optimizer, 3, optimizer.minimize(overflowing, DATA, 4, loss_scale=2**16))
+    assert set(scales) == {2**10, 2**11}
+    assert wait_until(lambda: optimizer.status()["drop_reasons"].get("scaler") == scales.count(2**11))
+    assert_is_sgd(original, model, optimizer)
+
+
+class Stream(IterableDataset):
+    def __iter__(self):
+        return iter(DATA[:70])
+
+
+@pytest.mark.parametrize(("stream", "workers"), [(Stream(), 0), (Stream(), 1), (Stream().__iter__, 0)])
+def test_every_row_of_a_stream_counts_once_and_in_order_and_the_loop_ends_with_it(office, stream, workers):
+    original, model, optimizer, _ = begin(office, codec="f32")
+    batches = optimizer.minimize(loss, stream() if callable(stream) else stream, 4, num_workers=workers)
+    assert len(list(batches)) == 18 and optimizer.epoch == 4
+    epochs = [list(range(start, start + 16)) for start in range(0, 64, 16)]
+    replay(original, torch.optim.SGD(original.parameters(), lr=1.0), epochs)
+    assert_same_parameters(model, original)
+
+
+def test_the_loop_ends_with_the_run(office):
+    _, _, optimizer, _ = begin(office, '[schedule]\ndecay = "linear"\ndecay_epochs = 3\n')
+    assert len(list(optimizer.minimize(loss, DATA, 4, num_workers=1))) >= 12
+    assert (optimizer.ended, optimizer.epoch, list(optimizer.minimize(loss, DATA, 2))) == (True, 3, [])
+
+
+def test_a_hook_that_clips_is_refused_before_the_first_batch_after_it_is_added(office):
+    original, model, optimizer, batches = begin(office)
+    train_to(optimizer, 1, batches)
+    hook = model.hidden.weight.register_hook(lambda it: it.clamp(-1e-3, 1e-3))
+    with pytest.raises(swarmstep.LossError, match=r"hidden\.weight does not grow"):
+        next(batches)
+    hook.remove()
+    train_to(optimizer, 2, optimizer.minimize(loss, DATA, 4))
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_loss_that_goes_wrong_later_is_refused_by_a_later_trial_and_trials_change_nothing(office, monkeypatch):
+    monkeypatch.setattr(learner, "TIME_PER_TRIAL", 0)
+    original, model, optimizer, _ = begin(office)
+
+    def summed_later(model, batch, epoch):
+        return model(batch) * (len(batch) if epoch >= 2 else 1), len(batch)
+
+    with pytest.raises(swarmstep.LossError, match="summed loss"):
+        list(optimizer.minimize(summed_later, DATA, 4))
+    assert (optimizer.epoch, model.calls) == (2, 7 + 2)
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_the_checks_leave_the_random_generators_as_they_were(office):
+    _, _, optimizer, _ = begin(office)
+
+    def noisy(model, batch):
+        return model(batch) * (1 + (torch.rand(()) + np.random.rand() + random.random()) / 1000), len(batch)
+
+    before = torch.get_rng_state().tolist(), np.random.get_state()[1].tolist(), random.getstate()
+    optimizer.minimize(noisy, DATA, 4)
+    assert (torch.get_rng_state().tolist(), np.random.get_state()[1].tolist(), random.getstate()) == before
+
+
+def test_a_peer_that_counts_rows_where_others_count_tokens_is_warned(office):
+    office.init(Net(), rows=len(DATA), averaged=["calls"])
+    first = office.first()
+    optimizer, done = office.join("ann", first.address, Net()), threading.Event()
+
+    def count_tokens():
+        while not done.is_set():
+            first.step(np.zeros(first.run.size), first.draw(8), weight=8 * 50)
+
+    with ThreadPoolExecutor() as pool, pytest.warns(UserWarning, match="counts 1 for each row") as warned:
+        job = pool.submit(count_tokens)
+        try:
+            next(_ for _ in optimizer.minimize(loss, DATA, 8) if any("counts" in str(it.message) for it in warned))
+        finally:
+            done.set()
+    job.result()
 
 
 class Noisy(nn.Linear):
@@ -403,53 +319,24 @@ def test_the_parameters_are_the_runs_though_set_extra_state_writes_to_them(offic
     assert torch.equal(model.seen, original.weight)
 
 
-def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
-    original, model, optimizer, batches = begin(office)
-    scaler, wrapper = torch.amp.GradScaler("cpu", init_scale=2.0**12), Forwarding(optimizer)
-    while optimizer.epoch < 3:
-        wrapper.grad_scale = torch.tensor(2.0**12)
-        scaler.scale(model(next(batches))).backward()
-        scaler.unscale_(wrapper)
-        scaler.step(wrapper)
-        scaler.update()
-    assert_is_sgd(original, model, optimizer)
-
-
-def test_a_wrapper_that_has_copied_the_optimizer_tells_the_models_epoch(office):
-    _, model, optimizer, batches = begin(office)
-    wrapper = Posing(optimizer)
-    vars(wrapper).update(vars(optimizer))
-    while optimizer.epoch < 2:
-        model(next(batches)).backward()
-        wrapper.step()
-    assert (wrapper.epoch, wrapper.state_hash) == (optimizer.epoch, optimizer.state_hash)
-
-
-def test_a_wrapper_that_inherits_skip_and_sampler_goes_on_telling_the_models_epoch(office):
-    original, model, optimizer, _ = begin(office)
-    wrapper = Posing(optimizer)
-    batches = iter(DataLoader(DATA, batch_sampler=wrapper.sampler(DATA, 4)))
-    next(batches), wrapper.skip()
-    while optimizer.epoch < 3:
-        model(next(batches)).backward()
-        wrapper.step()
-    assert (wrapper.epoch, wrapper.state_hash) == (optimizer.epoch, optimizer.state_hash)
-    assert_is_sgd(original, model, optimizer)
-
-
 def test_a_loop_inside_bf16_autocast_always_computes_on_the_newest_parameters(office):
     """Each step is redone in bf16 from the parameters before it, as steps this large magnify any other rounding."""
     original, model, optimizer, _ = begin(office)
-    batches, states, drawn = iter(optimizer.sampler(DATA, 4)), {}, set()
-    with torch.autocast("cpu", torch.bfloat16):
-        while optimizer.epoch < 3:
-            rows = next(batches)
+    states, drawn = {}, set()
+
+    def noted(model, rows):
+        if not is_experimenting():
             drawn.add((optimizer.state_hash, tuple(rows)))
             states[optimizer.state_hash] = fresh = copy.deepcopy(model)
-            loss = model(DATA[rows])
-            assert loss == fresh(DATA[rows])
-            loss.backward()
-            optimizer.step(loss=loss)
+            assert model(DATA[rows]) == fresh(DATA[rows])
+        return loss(model, DATA[rows])
+
+    with torch.autocast("cpu", torch.bfloat16):
+        for _ in optimizer.minimize(noted, range(len(DATA)), 4, collate=list):
+            with torch.no_grad():
+                model.hidden(torch.ones(8))
+            if optimizer.epoch == 3:
+                break
     models = [*states.values(), model]
     assert_same_parameters(models[0], original, atol=0)
     for (state, before), after, epoch in zip(states.items(), models[1:], counted(optimizer), strict=True):
@@ -470,8 +357,7 @@ def test_tensors_of_another_type_or_layout_are_copied_both_ways(office):
     model.hidden.weight = nn.Parameter(model.hidden.weight.detach().t())
     original, model, optimizer, batches = begin(office, model=model)
     while optimizer.epoch < 2:
-        model(next(batches)).backward()
-        optimizer.step()
+        next(batches)
     assert model.hidden.weight.dtype == torch.float64 and not model.hidden.weight.is_contiguous()
     assert_is_sgd(original, model, optimizer)
 
@@ -480,15 +366,14 @@ def test_parameters_are_written_only_when_the_state_has_changed(office):
     _, model, optimizer, batches = begin(office)
     steps = Counter()
     while optimizer.epoch < 2:
-        model(next(batches)).backward()
         version, state = model.hidden.weight._version, optimizer.state_hash
-        optimizer.step()
+        next(batches)
         steps[model.hidden.weight._version != version, optimizer.state_hash != state] += 1
-        assert not model.hidden.weight.grad.any()
+        assert model.hidden.weight.grad is None
     assert set(steps) == {(True, True), (False, False)}
 
 
-def test_parameters_stand_still_between_steps_while_the_swarm_moves_on(office):
+def test_parameters_stand_still_while_the_swarm_moves_on_until_they_are_restored(office):
     office.init(Net())
     first = office.first()
     office.keep_busy(first)
@@ -496,22 +381,43 @@ def test_parameters_stand_still_between_steps_while_the_swarm_moves_on(office):
     epoch, before = optimizer.epoch, copy.deepcopy(model)
     wait_until(lambda: optimizer.status()["epoch"] > epoch + 2)
     assert_same_parameters(model, before, atol=0)
-    model(DATA[:4]).backward()
-    optimizer.step(samples=4)
+    optimizer.restore()
     assert optimizer.epoch > epoch and not torch.equal(model.unused, before.unused)
 
 
 def test_a_gradient_of_parameters_that_the_loop_has_changed_is_not_counted(office):
     original, model, optimizer, batches = begin(office)
     model.load_state_dict(Net().state_dict() | {"shift": model.shift})
-    model(next(batches)).backward()
     with pytest.warns(UserWarning, match="restored"):
-        optimizer.step()
+        next(batches)
     assert_same_parameters(model, original, atol=0)
     while optimizer.epoch < 1:
-        model(next(batches)).backward()
-        optimizer.step()
+        next(batches)
     assert_is_sgd(original, model, optimizer)
+
+
+def test_weights_that_were_loaded_before_minimize_are_replaced_with_a_warning(office):
+    original, model, optimizer, _ = begin(office)
+    nn.init.zeros_(model.frozen.weight)
+    with pytest.warns(UserWarning, match="restored"):
+        optimizer.minimize(loss, DATA, 4)
+    assert_same_parameters(model, original, atol=0)
+
+
+@pytest.mark.filterwarnings("ignore:the loop changed")
+def test_a_loop_that_changes_them_before_every_batch_is_refused(office):
+    original, model, _, batches = begin(office)
+    with pytest.raises(swarmstep.ModelMismatchError, match="before each of the last 5 batches"):
+        for _ in batches:
+            model.hidden.weight.data.mul_(0.99)
+    assert_same_parameters(model, original, atol=0)
+
+
+def test_so_is_a_loss_that_changes_them(office):
+    _, model, optimizer, _ = begin(office)
+    model.embedding.max_norm = 0.1
+    with pytest.raises(swarmstep.ModelMismatchError, match="max_norm"):
+        optimizer.minimize(loss, DATA, 2)
 
 
 def test_a_scheduler_changes_nothing_and_param_groups_show_the_runs_rate(office):
@@ -519,8 +425,7 @@ def test_a_scheduler_changes_nothing_and_param_groups_show_the_runs_rate(office)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.5)
     with pytest.warns(UserWarning, match="has no effect"):
         while optimizer.epoch < 3:
-            model(next(batches)).backward()
-            optimizer.step()
+            next(batches)
             assert optimizer.param_groups[0]["lr"] == pytest.approx(0.001 * (optimizer.epoch + 1))
             scheduler.step()
     trained = [parameter for parameter in original.parameters() if parameter.requires_grad]
@@ -551,8 +456,7 @@ def test_another_model_gets_one_message_that_names_the_tensors(office):
 def test_what_was_trained_can_be_exported_and_loaded(office):
     _, model, optimizer, batches = begin(office, checkpoint_every=1)
     while optimizer.epoch < 2:
-        model(next(batches)).backward()
-        optimizer.step()
+        next(batches)
     optimizer.close()
     command("export", office.folder / "model.safetensors", "--dir", office.first_folder, "--offline")
     loaded = Net()

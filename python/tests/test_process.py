@@ -469,11 +469,8 @@ def test_workers_hold_neither_the_folder_nor_the_port_nor_connections_of_a_paren
         own = socket.create_server(("127.0.0.1", 0))
         settings = first | {{"folder": {str(office.folder / "ann")!r}}}
         optimizer = swarmstep.Optimizer(torch.nn.Linear(1, 1), {office.invite("ann", first.address)!r}, **settings)
-        data = range(64)
-        batches = torch.utils.data.DataLoader(
-            data, batch_sampler=optimizer.sampler(data, 4), num_workers=2, multiprocessing_context="fork"
-        )
-        batches = iter(batches)
+        loss = lambda model, batch: (model(batch[:, None].float()).mean(), len(batch))
+        batches = optimizer.minimize(loss, range(64), 4, num_workers=2, multiprocessing_context="fork")
         next(batches), next(batches)
         print(optimizer.address, own.getsockname()[1])
         time.sleep(1000)

@@ -1,4 +1,4 @@
-"""Ranks of `torch.distributed` that mix their gradients are refused, and those that are right train."""
+"""Ranks that are each a peer: those that mix their gradients are refused, and the others train."""
 
 import json
 import os
@@ -23,27 +23,21 @@ def play(office, monkeypatch, scenario):
 
 
 @pytest.mark.parametrize(
-    ("scenario", "steps", "cause"),
+    ("scenario", "cause"),
     [
-        ("wrapped_before", None, "DistributedDataParallel"),
-        ("wrapper_given", None, "DistributedDataParallel"),
-        ("wrapped_after", 0, "DistributedDataParallel"),
-        ("sharded_before", None, "fully_shard"),
-        ("sharded_after", 0, "fully_shard"),
-        # The first step's batch is dropped.
-        ("own_all_reduce", 1, "all_reduce"),
+        ("wrapped_before", "DistributedDataParallel"),
+        ("wrapped_after", "DistributedDataParallel"),
+        ("sharded_before", "fully_shard"),
+        ("sharded_after", "fully_shard"),
+        ("own_all_reduce", "all_reduce"),
     ],
 )
-def test_each_rank_that_mixes_its_gradients_is_refused_before_one_counts(office, monkeypatch, scenario, steps, cause):
+def test_each_rank_that_mixes_its_gradients_is_refused_before_one_counts(office, monkeypatch, scenario, cause):
     for report in play(office, monkeypatch, scenario):
-        assert report["steps"] == steps
-        assert cause in report["error"]
+        assert report["steps"] == 0 and cause in report["error"]
 
 
-def test_ranks_that_share_only_their_losses_train(office, monkeypatch):
-    assert play(office, monkeypatch, "only_logs_together") == [{"steps": 3, "error": None}] * 2
-
-
-def test_so_does_a_job_whose_first_rank_is_the_peer_of_all(office, monkeypatch):
-    first, _ = play(office, monkeypatch, "one_peer_for_both")
-    assert (first["error"], first["weight"]) == (None, -4 * 1.5)
+@pytest.mark.parametrize("scenario", ["only_logs_together", "wrapper_given"])
+def test_ranks_that_share_only_their_losses_train(office, monkeypatch, scenario):
+    """The loss function is given the model without its wrapper."""
+    assert play(office, monkeypatch, scenario) == [{"steps": 4, "error": None}] * 2

@@ -81,7 +81,7 @@ mod _core {
     #[pymodule_export]
     use crate::signals::SignalWatch;
     #[pymodule_export]
-    use crate::survey::{checksums, survey};
+    use crate::survey::survey;
     #[pymodule_export]
     use crate::turn::{Plane, Turn};
 

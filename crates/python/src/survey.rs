@@ -1,6 +1,6 @@
 //! One reading of a batch's gradient before it is added to a sum, from which nothing can be taken out again.
 
-use numpy::{PyArray1, PyReadonlyArray1};
+use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 use swarmstep_tensor::peak;
 use twox_hash::XxHash3_64;
@@ -50,21 +50,4 @@ pub fn survey(py: Python<'_>, parts: Parts<'_>, is_hashed: bool) -> PyResult<(f3
     let slices = slices(&parts)?;
     let Survey { peak, fingerprint } = py.detach(|| Survey::of(&slices, is_hashed));
     Ok((peak, fingerprint))
-}
-
-/// The wrapping dot product of `factors` with each run of as many of the `bits`. A graphics card can do the same.
-#[pyfunction]
-pub fn checksums<'py>(
-    py: Python<'py>,
-    bits: PyReadonlyArray1<'_, i32>,
-    factors: PyReadonlyArray1<'_, i64>,
-) -> PyResult<Bound<'py, PyArray1<i64>>> {
-    let (bits, factors) = (bits.as_slice()?, factors.as_slice()?);
-    let mut rows: Vec<_> = bits.chunks(factors.len().max(1)).map(|row| (row, 0)).collect();
-    let dot = |(row, sum): &mut (&[i32], i64)| {
-        let products = row.iter().zip(factors).map(|(&bits, &factor)| i64::from(bits).wrapping_mul(factor));
-        *sum = products.fold(0, i64::wrapping_add);
-    };
-    py.detach(|| threads::for_each(&mut rows, bits.len(), dot));
-    Ok(PyArray1::from_iter(py, rows.into_iter().map(|(_, sum)| sum)))
 }

@@ -29,7 +29,7 @@ _checks: "weakref.WeakKeyDictionary[_core.Node, RowCheck]" = weakref.WeakKeyDict
 
 
 def of(node: _core.Node, fingerprint: str | None) -> RowCheck:
-    """The peer's one check, which all its samplers share."""
+    """The peer's one check, which all its loops share."""
     if node not in _checks:
         if fingerprint is None:
             _checks[node] = TrainersCheck(weakref.proxy(node))

@@ -1,4 +1,4 @@
-"""What can be checked of a `Dataset` with code of its own, without ever running that code.
+"""What can be checked of a `Dataset` with code of its own.
 
 Its rows are usually made from plain data that it holds, which can be found and compared. And the DataLoader shows what
 it has fetched: if that is the run's rows, but not those that were drawn, the data set has them in another order.
@@ -6,7 +6,6 @@ it has fetched: if that is the run's rows, but not those that were drawn, the da
 
 import functools
 import inspect
-import weakref
 from collections import UserDict, deque
 from collections.abc import Callable, Iterator, Sized
 from contextlib import suppress
@@ -79,7 +78,6 @@ class LoaderWatch:
 
     def __init__(self, hashes: Hashes, hash_rows: Callable[[Sized, Indices], Hashes]) -> None:
         self._hashes, self._hash_rows = hashes, hash_rows
-        self._expected: deque[Indices] = deque()
         self._seen = self._misplaced = 0
 
     @property
@@ -89,29 +87,6 @@ class LoaderWatch:
     @property
     def _is_wrong(self) -> bool:
         return self._misplaced >= FEWEST_MISPLACED and 2 * self._misplaced > self._seen
-
-    def attach(self, iterator: Any) -> None:
-        """PyTorch has no hook for this. If these private names change, nothing is watched."""
-        self._expected = expected = deque[Indices]()
-        fetcher = vars(iterator).get("_dataset_fetcher")
-        owner, name = (iterator, "_process_data") if fetcher is None else (fetcher, "fetch")
-        # A strong reference would keep the loader's workers running.
-        method, reference = getattr(type(owner), name, None), weakref.ref(owner)
-
-        def watched(*arguments: Any, **keywords: Any) -> Any:
-            assert method is not None
-            rows = expected.popleft() if expected else None
-            batch = method(reference(), *arguments, **keywords)
-            if rows is not None and not self.has_passed:
-                self.look(batch, rows)
-            return batch
-
-        if method is not None:
-            setattr(owner, name, watched)
-
-    def expect(self, rows: Indices) -> None:
-        if not self.has_passed:
-            self._expected.append(rows)
 
     def look(self, batch: Any, rows: Indices) -> None:
         if self.has_passed:

@@ -55,7 +55,7 @@ def digest_of(data: Sized) -> Digest | None:
         return None
     digest = {}
     for name, part in parts.items():
-        # Two loops may give the sampler different things, such as the images and their labels.
+        # Two loops may give different things, such as the images and their labels.
         is_scalar = not name.endswith(TEXT) and sample.values_per_row(name) <= 1
         form = [len(data), is_scalar, part.sketch is not None]
         if facts := part.publish(SKETCH_SUMS):

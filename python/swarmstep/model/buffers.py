@@ -7,11 +7,10 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
-from .. import _core, queues
+from .. import _core
 from ..errors import ModelMismatchError
-from ..overwrites import Overwrites
 from ..peer.records import Run, Tensor, Values
-from . import norms
+from . import norms, queues
 from .inventory import Slot, real_view
 
 FACTOR = 2.0**-40
@@ -77,13 +76,7 @@ class AveragedBuffers:
 
     def read_batch(self) -> None:
         """Notes what the batch has changed, whether or not it will count. Raises if that cannot be averaged."""
-        for buffer in self._buffers:
-            ours = getattr(buffer.slot.owner, buffer.slot.key, None)
-            if ours is None or tuple(real_view(ours).shape) != buffer.place.shape:
-                raise ModelMismatchError(
-                    f"the buffer {buffer.place.name} has been removed or resized, so it cannot be averaged: register "
-                    "it with persistent=False, or have the organiser list it under `unshared_buffers`"
-                )
+        self._refuse_resized()
         self._changed = self._read_changed()
         for buffer in self._buffers:
             if buffer.place.offset in self._changed and np.abs(buffer.state()).max() > self._largest:
@@ -95,6 +88,17 @@ class AveragedBuffers:
             if (values := self._changed.get(buffer.place.offset)) is not None:
                 is_sound = np.abs(values).max() <= self._largest
                 buffer.pending, buffer.states_waited = values if is_sound else None, 0
+
+    @property
+    def are_constant(self) -> bool:
+        """Whether none may change, in a run whose organiser lists those that do."""
+        return len(self._unlisted()) == len(self._buffers)
+
+    def any_changed(self, card: torch.device) -> torch.Tensor:
+        """In place of `read_batch`, with no wait for the `card`."""
+        self._refuse_resized()
+        self._changed = {}
+        return torch.stack([it.has_changed().to(card) for it in self._buffers]).any()
 
     def forget_batch(self) -> None:
         """The batch was unsound, so no later one hands in what it has changed."""
@@ -121,42 +125,14 @@ class AveragedBuffers:
                 "moving average, or under `unshared_buffers` if each peer keeps its own, as of a queue of samples"
             )
 
-    def refuse_memory_banks(self, rows: int, samples: int) -> None:
-        for it in self._unlisted():
-            # A count of each row's visits is a counter like any other.
-            is_float = it.values().is_floating_point()
-            if is_float and it.place.offset in self._changed and queues.is_memory_bank(it.change(), rows, samples):
+    def _refuse_resized(self) -> None:
+        for buffer in self._buffers:
+            ours = getattr(buffer.slot.owner, buffer.slot.key, None)
+            if ours is None or tuple(real_view(ours).shape) != buffer.place.shape:
                 raise ModelMismatchError(
-                    f"the buffer {it.place.name} has a place for each row, and averaging would dilute what a batch "
-                    "writes there: have the organiser list it under `unshared_buffers`, so that each peer keeps its own"
+                    f"the buffer {buffer.place.name} has been removed or resized, so it cannot be averaged: register "
+                    "it with persistent=False, or have the organiser list it under `unshared_buffers`"
                 )
-
-    def refuse_overwritten(self, samples: int) -> None:
-        for it in self._unlisted():
-            # Values that are not sound are not pending.
-            if it.place.offset not in self._changed or it.pending is None:
-                continue
-            # A history has one figure of each batch, and the mean of those is of use.
-            if queues.has_moved_along(it.change(), 1):
-                continue
-            # A mean over all samples so far is the batch's own, until the state has counted some.
-            if any(
-                self._begins_to_count(other, samples) for other in self._buffers if other.slot.owner is it.slot.owner
-            ):
-                continue
-            old = it.loaded()
-            new = it.pending if it.values().is_floating_point() else np.rint(it.pending - it.state()) + old
-            if it.overwrites.holds_samples(old, new):
-                raise ModelMismatchError(
-                    f"batches overwrite the buffer {it.place.name} with unrelated values, such as samples or noise, "
-                    "whose mean is like none of them: have the organiser list it under `unshared_buffers`, so that "
-                    "each peer keeps its own, or under `averaged` if the mean is wanted. If only the first batch "
-                    "sets it, the organiser must run one before save_weights"
-                )
-
-    def _begins_to_count(self, buffer: "_Buffer", samples: int) -> bool:
-        counted = self._changed.get(buffer.place.offset, np.zeros(0))
-        return samples > 1 and counted.size == 1 and counted.item() == samples and not buffer.state().any()
 
     def _possible_queues(self) -> list["_Buffer"]:
         return [it for it in self._outside_norms() if it.slot.kind != "parameter"]
@@ -272,8 +248,8 @@ class _Buffer:
         self.pending: NDArray[np.float64] | None = None
         """The values after its last change here, until the state's have moved."""
         self.states_waited = 0
-        self.overwrites = Overwrites(place.shape)
         self._state = self._cast = torch.zeros(place.shape, dtype=torch.float32, device="cpu")
+        self._shape = slot.tensor.shape
         # The tensor that is known to share its memory with nothing of the loop's, and that memory's address.
         self._own, self._address = slot.tensor, slot.tensor.data_ptr()
 
@@ -319,11 +295,13 @@ class _Buffer:
         return (self.values() != self._expected()).any()
 
     def restore(self) -> None:
-        ours = self.slot.tensor
+        ours = self.slot.table.get(self.slot.key)
         # A forward pass may have assigned another tensor, which can be a view of a batch or part of a graph.
-        if ours is not self._own or ours.data_ptr() != self._address or 0 in ours.stride() or ours.is_inference():
+        is_own = ours is self._own and (ours.data_ptr(), ours.shape) == (self._address, self._shape)
+        ours = self._own if ours is None else ours
+        if not is_own or 0 in ours.stride() or ours.is_inference():
             with torch.inference_mode(False):
-                fresh = torch.empty(ours.shape, dtype=ours.dtype, device=ours.device)
+                fresh = torch.empty(self._shape, dtype=ours.dtype, device=ours.device)
             if self.slot.kind == "parameter":
                 ours.data = fresh
             else:

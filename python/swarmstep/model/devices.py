@@ -6,7 +6,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple
 
-import numpy as np
 import torch
 from torch import Tensor
 
@@ -25,9 +24,6 @@ SERIAL_VALUES = 1 << 15
 """PyTorch hands any longer tensor to its pool of threads, and on a busy CPU waits until each has had its turn."""
 FEW_VALUES = 1 << 18
 """One thread adds or clears so many in about the time that it takes to wake that pool."""
-
-# Odd, so that a change of any one value changes its row's checksum.
-_FACTORS = np.random.default_rng(0).integers(-(2**63), 2**63, 4096) | 1
 
 
 class Reading(NamedTuple):
@@ -52,7 +48,6 @@ class Device:
 
     def __init__(self, place: torch.device) -> None:
         self.place = place
-        self._factors = torch.from_numpy(_FACTORS).to(place)
 
     def read(self, values: Tensor) -> Reading:
         return Reading(values.cpu())
@@ -64,9 +59,6 @@ class Device:
     def aside(self, after: object) -> AbstractContextManager[object]:
         """Work in this context waits for a `mark`, and then runs beside the loop's."""
         return nullcontext()
-
-    def follow(self, mark: object) -> None:
-        """This thread's later work on the device comes after a `mark`, which may be another thread's."""
 
     def this_threads_stream(self) -> Callable[[], AbstractContextManager[object]]:
         """Makes contexts in which any thread's work is in order with this one's."""
@@ -81,16 +73,6 @@ class Device:
         norms = torch.stack(torch._foreach_norm(tensors))
         marks = self.read(torch.cat([peak[None], norms, tensors[-1].view(-1)[:HASHED_VALUES]])).wait().numpy()
         return peak, _core.fingerprint(marks) if marks[0] else None
-
-    def checksums(self, values: Tensor) -> Iterator[Tensor]:
-        """Hashes of flat values as `float32`. They are the same on every device."""
-        for _, piece in _pieces(0, values):
-            bits = piece.float().view(torch.int32)
-            whole = len(bits) - len(bits) % len(_FACTORS)
-            if whole:
-                yield (bits[:whole].view(-1, len(_FACTORS)) * self._factors).sum(1)
-            if whole < len(bits):
-                yield (bits[whole:] * self._factors[: len(bits) - whole]).sum(0, keepdim=True)
 
     def download(self, parts: Iterable[Part], write: Callable[[int, Values], None]) -> None:
         for offset, values in parts:
@@ -110,10 +92,6 @@ class Processor(Device):
     def survey(self, parts: Sequence[Part], is_hashed: bool) -> tuple[Tensor, int | None]:
         peak, fingerprint = _core.survey([(offset, it.numpy().reshape(-1)) for offset, it in parts], is_hashed)
         return torch.full((), peak, dtype=torch.float32, device=self.place), fingerprint
-
-    def checksums(self, values: Tensor) -> Iterator[Tensor]:
-        for _, piece in _pieces(0, values):
-            yield torch.from_numpy(_core.checksums(_as_array(piece.float()).view(np.int32), _FACTORS))
 
     def upload(self, plane: _core.Plane, offset: int, into: Tensor) -> None:
         if into.dtype != torch.float32:
@@ -153,9 +131,6 @@ class Card(Device):
         self._side.wait_event(after)
         context: AbstractContextManager[object] = self._runtime.stream(self._side)
         return context
-
-    def follow(self, mark: object) -> None:
-        self._runtime.current_stream(self.place).wait_event(mark)
 
     def this_threads_stream(self) -> Callable[[], AbstractContextManager[object]]:
         return functools.partial(self._runtime.stream, self._runtime.current_stream(self.place))
@@ -215,5 +190,5 @@ def _pieces(offset: int, values: Tensor) -> Iterator[Part]:
 
 
 def _as_array(tensor: Tensor) -> Values:
-    """`numpy()` would leave a mark on the tensor's memory, which `edits.py` takes for an array of the loop's."""
+    """`numpy()` would fix the size of the tensor's memory for good."""
     return torch.from_dlpack(tensor).numpy()  # type: ignore[attr-defined,unused-ignore]

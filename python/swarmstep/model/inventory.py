@@ -8,7 +8,6 @@ import torch
 from torch import nn
 
 from ..errors import ModelMismatchError
-from ..ranks import refuse_shards
 
 UNSAVED_PREFIX = "__unsaved__."
 """In a run and in its first weights, the name of a buffer with `persistent=False` begins with this."""
@@ -67,6 +66,17 @@ class Inventory:
             if slot is not None and type(module).set_extra_state is not nn.Module.set_extra_state:
                 with torch.no_grad():
                     module.set_extra_state(slot.tensor.clone())
+
+
+def refuse_shards(model: nn.Module) -> None:
+    """Raises if this process has only a part of some parameter."""
+    for name, parameter in model.named_parameters():
+        is_flat = getattr(parameter, "_is_flat_param", False) or getattr(parameter, "_fsdp_flattened", False)
+        if is_flat or hasattr(parameter, "device_mesh"):
+            raise ModelMismatchError(
+                f"{name} is sharded, as by fully_shard, FullyShardedDataParallel or tensor parallelism, and a peer "
+                "needs whole parameters: give each process its own unsharded model"
+            )
 
 
 def is_attention_mask(tensor: torch.Tensor) -> bool:

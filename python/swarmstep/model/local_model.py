@@ -7,15 +7,17 @@ import torch
 from torch import nn
 
 from .. import _core
-from ..edits import Edits
 from ..errors import ModelMismatchError
-from ..gradients import has_gradient
 from ..peer.member import read
 from ..peer.records import Run, Tensor
-from ..unshared import UnsharedBuffers, extra_places, saved_places, unsaved_places
 from . import base, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
-from .inventory import Inventory, Slot, real_view, slots_of
+from .checksums import Checksums
+from .inventory import Inventory, Slot, real_view, refuse_shards, slots_of
+from .unshared import UnsharedBuffers, extra_places, saved_places
+
+_LISTS_BUFFERS = 3003
+"""In a run that began with this version or later, only norm layers' and listed buffers may change."""
 
 
 class LocalModel:
@@ -42,11 +44,15 @@ class LocalModel:
         memory.make_writable(slot.tensor for slot in self._inventory.slots.values())
         self._averaged = AveragedBuffers(averaged, run)
         self._averaged_places = [(slot.owner, slot.key) for _, slots in averaged for slot in slots]
-        self._unshared = self._unsaved = UnsharedBuffers({})
+        self._unshared = UnsharedBuffers({})
+        self._base = found.base
+        self._compared = [ours for _, ours in self._trained + self._frozen] + found.base
         self._places = self._current_places()
         self._is_loaded = False
-        self._base = found.base
-        self.edits = Edits([ours for _, ours in self._trained], [ours for _, ours in self._frozen] + found.base)
+        self._trained_sums = self._frozen_sums = Checksums([])
+        self.has_stale_frozen = True
+        """Whether the frozen parameters must be loaded."""
+        self._note_devices()
         self._untrained = {it.name: slots[0].tensor for it, slots in averaged + fixed if slots[0].kind == "parameter"}
         in_base = set(map(id, found.base))
         self._untrained |= {name: it.tensor for name, it in self._inventory.slots.items() if id(it.tensor) in in_base}
@@ -68,7 +74,7 @@ class LocalModel:
 
     def load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         """Writes a state into the module, over any edits."""
-        if self.edits.has_stale_frozen:
+        if self.has_stale_frozen:
             for place in (it for it in self._run.fixed if it.name == base.NAME):
                 base.check(self._base, read(fixed, place.size, place.offset))
         if not self._is_loaded:
@@ -87,10 +93,26 @@ class LocalModel:
             self._inventory.set_extra_states()
             saved = {tensor.name: (slot.owner, slot.key) for tensor, slot in self._loaded_once if slot.kind == "buffer"}
             self._unshared = UnsharedBuffers(saved | extra_places(self._inventory))
-            self._unsaved = UnsharedBuffers(unsaved_places(self._inventory, self._averaged_places))
-        self._load_parameters(parameters, fixed if self.edits.has_stale_frozen else None)
-        self.edits.note_load()
-        self._is_loaded = True
+        self._load_parameters(parameters, fixed if self.has_stale_frozen else None)
+        self._trained_sums = Checksums([ours for _, ours in self._trained])
+        if self.has_stale_frozen:
+            self._frozen_sums = Checksums([ours for _, ours in self._frozen] + self._base)
+        self._is_loaded, self.has_stale_frozen, self._loaded_kinds = True, False, self._current_kinds()
+
+    def is_edited(self) -> bool:
+        """Whether a parameter is not what was loaded. This waits for the devices, and the next load mends it."""
+        self._check_places()
+        self.has_stale_frozen = bool(self._frozen_sums.differ())
+        return self.has_stale_frozen or bool(self._trained_sums.differ())
+
+    def finds_edits(self, card: torch.device | None) -> torch.Tensor | bool:
+        """The same after `check`, with the answer left on the `card`. There a changed buffer counts as an edit too."""
+        trained, frozen = self._trained_sums.differ(card), self._frozen_sums.differ(card)
+        if trained is True or frozen is True:
+            return True
+        return (
+            trained | frozen | (card is not None and bool(self._averaged_places) and self._averaged.any_changed(card))
+        )
 
     def _load_parameters(self, parameters: _core.Plane, fixed: _core.Plane | None) -> None:
         if fixed is not None:
@@ -116,33 +138,31 @@ class LocalModel:
         """What an unsound batch has made of the averaged buffers never reaches the run."""
         self._averaged.forget_batch()
 
-    def check(self) -> None:
+    def is_cast(self) -> bool:
+        """Whether the model has another type or device than at the last load."""
+        return self._loaded_kinds != self._current_kinds()
+
+    def check_members(self) -> None:
         """Raises if a parameter has been replaced or resized. It would never be loaded, nor its gradient be read."""
         # A walk through the modules takes milliseconds, so it is made only if one of them has other members.
         if list(map(id, self._current_members())) != self._member_ids:
-            self._check_members()
+            self._refuse_other_members()
+        self._check_places()
+
+    def check(self, card: torch.device | None = None) -> None:
+        """The same, and notes what has been made of the buffers. With a `card`, `finds_edits` must do that."""
+        self.check_members()
         self._warn_of_unfrozen()
-        # `.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours.
-        if (places := self._current_places()) != self._places:
-            pairs = self._trained + self._frozen
-            matching.match_again(pairs, self._run)
-            moved = zip(pairs, places, self._places, strict=True)
-            memory.make_writable(ours for (_, ours), place, before in moved if place != before)
-            self._places = self._current_places()
-            self.edits.note_move()
-        self._averaged.read_batch()
+        if card is None:
+            self._averaged.read_batch()
+            if self._run.first_version >= _LISTS_BUFFERS:
+                self._averaged.refuse_unlisted()
         if lost := self._averaged.give_up_changes():
             cause = "but no epoch has taken that up, so it keeps the run's values"
             warnings.warn(f"{_first_of(lost)} was changed here, {cause}", stacklevel=5)
         if changed := self._unshared.newly_changed():
             cause = "but the run does not average it: each peer has its own, and an export has the first values"
             warnings.warn(f"{_first_of(changed)} changes here, {cause}", stacklevel=5)
-        if changed := self._unsaved.newly_changed():
-            warnings.warn(
-                f"{_first_of(changed)} changes here, but has persistent=False, so each peer has its own. Unless it is "
-                "a cache, peers compute with different models: the organiser must make it persistent, to average it",
-                stacklevel=5,
-            )
 
     def moving(self) -> list[Slot]:
         """The tensors that a batch may change, and that are known to be state."""
@@ -150,12 +170,12 @@ class LocalModel:
         every = (it for module in self._modules for it in slots_of(module))
         return [it for it in every if it.kind == "buffer" or (id(it.owner), it.key) in averaged]
 
-    def tell_of_unshared(self, changed: list[Slot]) -> None:
-        """Takes the tensors that a batch has changed."""
-
-    def refuse_unlisted_buffers(self) -> None:
-        if self._run.first_version >= 3003:
-            self._averaged.refuse_unlisted()
+    @property
+    def reads_buffers(self) -> bool:
+        """Whether the host must see what each batch has made of them."""
+        return bool(self._run.averaged) and not (
+            self._run.first_version >= _LISTS_BUFFERS and self._averaged.are_constant
+        )
 
     def count_hooks(self) -> int:
         """Those that could edit a gradient."""
@@ -168,11 +188,11 @@ class LocalModel:
 
         Raises if the loop has frozen a parameter that the run trains. Its zeros would dilute other peers' gradients.
         """
-        frozen = [tensor.name for tensor, ours in self._trained if not ours.requires_grad and not has_gradient(ours)]
+        frozen = [tensor.name for tensor, ours in self._trained if not ours.requires_grad and ours.grad is None]
         if frozen:
             raise ModelMismatchError(
                 f"{_first_of(frozen)} is frozen here and trained in the run: have the organiser list it under "
-                "`frozen`. If every peer's loop leaves it out of such batches on purpose, unfreeze it before step()"
+                "`frozen`. If every peer's loop leaves it out of some batches, detach it in the loss"
             )
         parts: list[devices.Part] = []
         for tensor, whole in ((tensor, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None):
@@ -180,29 +200,19 @@ class LocalModel:
             parts += [(it.tensor.offset, _flat(it.of(whole))) for it in pieces] or [(tensor.offset, whole)]
         return sorted(parts, key=lambda it: it[0])
 
-    def changed_buffers(self, scale: float | None, samples: int, turn: _core.Turn) -> Changes:
+    def changed_buffers(self, scale: float, samples: int, turn: _core.Turn) -> Changes:
         """More parts, for the averaged buffers, which undo the `scale` that all parts will be multiplied by.
 
         The batch has so many `samples`, and answers `turn`.
         """
-        # Older runs were signed with their memory banks averaged.
-        if self._run.rows is not None and self._run.first_version >= 3001:
-            self._averaged.refuse_memory_banks(self._run.rows, samples)
-        if queued := self._averaged.release_queues(samples):
+        if self._run.first_version < _LISTS_BUFFERS and (queued := self._averaged.release_queues(samples)):
             warnings.warn(
                 f"{', '.join(queued)} hold a queue of samples, and are not averaged: each peer queues only its own, "
                 "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",
                 stacklevel=5,
             )
-        if self._run.first_version >= 3002:
-            self._averaged.refuse_overwritten(samples)
         epochs = min(turn.tag - turn.epoch, 1 + self._run.staleness)
-        return self._averaged.changes(1.0 / scale, samples, turn.target, epochs) if scale else Changes([], 1.0)
-
-    def clear_frozen_gradients(self) -> None:
-        """They are in no parameter group, so PyTorch's `zero_grad` would let them pile up."""
-        for _, ours in self._frozen:
-            ours.grad = None
+        return self._averaged.changes(1.0 / scale, samples, turn.target, epochs)
 
     def _warn_of_unfrozen(self) -> None:
         if idle := [name for name, ours in self._untrained.items() if ours.requires_grad]:
@@ -210,7 +220,23 @@ class LocalModel:
             advice = "it will never change, so save the work with requires_grad_(False)"
             warnings.warn(f"{_first_of(idle)} is frozen in the run and not here: {advice}", stacklevel=6)
 
-    def _check_members(self) -> None:
+    def _check_places(self) -> None:
+        """`.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours."""
+        if (places := self._current_places()) == self._places:
+            return
+        matching.match_again(self._trained + self._frozen, self._run)
+        moved = zip(self._trained + self._frozen, places, self._places, strict=False)
+        memory.make_writable(ours for (_, ours), place, before in moved if place != before)
+        self._places = self._current_places()
+        self._trained_sums.note_move()
+        self._frozen_sums.note_move()
+        self._note_devices()
+
+    def _note_devices(self) -> None:
+        self.devices = [devices.at(place) for place in {it.device for it in self._compared}]
+
+    def _refuse_other_members(self) -> None:
+        refuse_shards(self.model)
         if self._current_parameters() != self._parameters:
             raise ModelMismatchError(
                 "a parameter has been replaced, added or removed since the Optimizer was made, or has been pruned or "
@@ -223,7 +249,6 @@ class LocalModel:
                 "its own and an export none: fill it before save_weights and before the Optimizer, as by running one "
                 "batch. If it is only a cache, register it with persistent=False"
             )
-        self._unsaved.add_late(unsaved_places(self._inventory, self._averaged_places))
         self._note_members()
 
     def _note_members(self) -> None:
@@ -242,10 +267,13 @@ class LocalModel:
         named = self.model.named_parameters(remove_duplicate=False)
         return sorted((id(ours), name.rpartition(".")[2]) for name, ours in named)
 
+    def _current_kinds(self) -> set[tuple[torch.dtype, torch.device]]:
+        return {(it.dtype, it.device) for it in self._compared}
+
     def _current_places(self) -> list[tuple[object, ...]]:
         return [
             (ours.shape, ours.stride(), ours.data_ptr()) if ours.layout == torch.strided else (ours.shape,)
-            for _, ours in self._trained + self._frozen
+            for ours in self._compared
         ]
 
 

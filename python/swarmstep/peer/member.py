@@ -91,8 +91,6 @@ class Member:
     """How many frames a call of `step` takes, so that a warning names the user's line."""
     _weight_per_sample: float | None = None
     """The mean in the last epoch in which another peer's weights were not its samples."""
-    _counted: tuple[Any, int] = (0.0, 0)
-    """The tokens that this peer has counted by itself, maybe on its device, and the samples that they were in."""
     _has_estimated = False
     _unanchored_since: float | None = None
     """Since when each read of `backed` has come before its epoch's anchor."""
@@ -186,15 +184,9 @@ class Member:
             return None
         return batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
 
-    def _note_weight(self, weight: SupportsFloat, samples: int) -> None:
-        """This peer has counted a batch's tokens by itself."""
-        if samples:
-            self._counted = (self._counted[0] + weight, self._counted[1] + samples)
-
     def _estimate_weight(self, samples: int) -> float | None:
         """The weight of a batch that has none. Weighed by its rows beside others' tokens, it would hardly count."""
-        own_mean = float(self._counted[0]) / self._counted[1] if self._counted[0] else None
-        mean = own_mean or self._weight_per_sample
+        mean = self._weight_per_sample
         if mean is None or mean == 1:
             return None
         if not self._has_estimated:
@@ -215,12 +207,8 @@ class Member:
                 f"the number of its rows, which may be at most {most}"
             )
 
-    def _forget_unsound_batch(self) -> None:
-        pass
-
     def _tell_of_drop(self, reason: str) -> None:
         """Warns of the first unsound batch, and then of the 10th, the 100th and so on."""
-        self._forget_unsound_batch()
         self._unsound_batches += 1
         if str(self._unsound_batches).rstrip("0") == "1":
             message = f"a batch was dropped, as {_UNSOUND[reason]} ({self._unsound_batches} so far)"
@@ -233,7 +221,7 @@ class Member:
 
     @property
     def ended(self) -> bool:
-        """Whether the run is over, and the user has its last state. A `sampler` then stops by itself."""
+        """Whether the run is over, and the user has its last state. `minimize` then stops by itself."""
         return self._last_turn.is_last
 
     def stay(self) -> None:

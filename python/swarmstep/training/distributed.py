@@ -20,18 +20,15 @@ from ..model import devices
 from ..peer import signals
 from ..peer.member import Invitation, Settings, count_samples
 from ..peer.records import Batch, Run, Tensor, Values
-from ..rank_counts import Divisor, RankCounts
-from ..ranks import Ranks, UnmixedRanks
-from ..weighing import OF_ALL_RANKS
 from .meetings import Meetings, Purpose
 from .optimizer import Optimizer
-from .verdict import Number, Outcome, Verdict
+from .verdict import NO_GRADIENT, Gradient, Outcome, Verdict
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
 MOST_LONE_STEPS = 20
-"""A rank raises once so many of its steps in a row were not the other ranks'."""
+"""A rank raises once so many of its batches in a row had none of the other ranks' beside them."""
 
 _Result = TypeVar("_Result")
 
@@ -73,8 +70,8 @@ class _Share(NamedTuple):
     batches: Sequence[Batch] | int = ()
     outcome: Outcome = Outcome()
     buffer_growth: float = 1.0
-    gradient_hash: int = 0
-    divisor: Divisor | None = None
+    gradient_hash: int | None = None
+    """Of a stream's batch."""
 
     @property
     def is_sound(self) -> bool:
@@ -118,12 +115,11 @@ class _NoNode:
 
 
 class DistributedOptimizer(Optimizer):
-    """An `Optimizer` that every rank makes, and calls as often as the others. Together they are one peer.
+    """An `Optimizer` that every rank makes. Together they are one peer, and each must take as many batches.
 
     Each rank gets rows of its own. The invitation and the settings are rank 0's.
     """
 
-    _ranks: UnmixedRanks
     _saved: int | None
     _is_loading: bool
 
@@ -135,16 +131,13 @@ class DistributedOptimizer(Optimizer):
         self._lone_steps = 0
         with self._meetings.sharing_errors():
             super().__init__(model, invitation, **settings)
-        self._counts, self._tokens.weigher.has_ranks_to_ask = RankCounts(), True
 
     @property
     def saved(self) -> int | None:
         """As of the last step, and the same on every rank, so that a loop may end on it."""
-        return cast(DistributedOptimizer, self._unwrapped())._saved
+        return cast(DistributedOptimizer, self._itself())._saved
 
     def close(self) -> None:
-        """Leaves as `Optimizer.close` does. A wrapper that is made from now on averages as usual."""
-        self._ranks.close()
         self._meetings.close()
         super().close()
 
@@ -182,7 +175,7 @@ class DistributedOptimizer(Optimizer):
 
     def _meet_with_tensors(self, purpose: Purpose, own: _Result, work: Callable[[list[_Result]], None]) -> bool:
         """`work` runs on another thread, and must take its turn with the loop's work on a card."""
-        streams = [device.this_threads_stream() for device in self._local.edits.devices]
+        streams = [device.this_threads_stream() for device in self._local.devices]
 
         def on_loops_streams(everyones: list[_Result]) -> None:
             with ExitStack() as stack:
@@ -191,9 +184,6 @@ class DistributedOptimizer(Optimizer):
                 work(everyones)
 
         return self._meetings.meet(purpose, own, on_loops_streams)
-
-    def _watch_ranks(self, model: nn.Module) -> Ranks:
-        return UnmixedRanks(model)
 
     def _start_node(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> Run:
         self._node = cast(_core.Node, _NoNode())
@@ -207,8 +197,6 @@ class DistributedOptimizer(Optimizer):
         return super()._use_rows(data) if self._is_peer else cast(RowCheck, self._node)
 
     def _draw(self, count: int) -> Batch:
-        # A framework may shard the model once it has the optimizer, and before it reads a batch.
-        self._ranks.check_layers()
         draw = super()._draw
         batches = self._ask_peer(Purpose.DRAW, count, lambda counts: list(map(draw, counts)))
         assert batches is not None, "no other purpose wins over a draw"
@@ -240,12 +228,7 @@ class DistributedOptimizer(Optimizer):
             self._next_turn = turn
             facts = _Turn(*(getattr(turn, name) for name in _Turn._fields))
             offer = _Offer(facts, weight, self._node.saved_before(turn))
-        else:
-            # An edit that this rank found later could no longer be taken out of rank 0's sum.
-            self._local.edits.stay_wary()
-            if reload:
-                self._sums.finds_edits()
-        return _Need(None if reload else self._loaded_state, self._local.edits.has_stale_frozen, offer)
+        return _Need(None if reload else self._loaded_state, self._local.has_stale_frozen, offer)
 
     def _share_turn(self, needs: list[_Need]) -> None:
         """Gives every rank the turn and the values that it lacks, so that loading them takes no collective call."""
@@ -276,7 +259,7 @@ class DistributedOptimizer(Optimizer):
         size, made = max((tensor.offset + tensor.size for tensor in layout), default=0), []
 
         def make() -> None:
-            made.append(torch.zeros(size, dtype=torch.float32, device=self._local.edits.devices[0].place))
+            made.append(torch.zeros(size, dtype=torch.float32, device=self._local.devices[0].place))
             fill(made[0])
 
         self._meetings.gather(make)
@@ -291,35 +274,20 @@ class DistributedOptimizer(Optimizer):
             dist.broadcast(values, 0)
         return plane if self._is_peer else cast(_core.Plane, _Plane(values))
 
-    def _card_to_run_ahead_of(self, samples: int | None) -> None:
+    def _card_to_run_ahead_of(self, needs_results: bool) -> None:
         """Rank 0 must know which ranks' batches are sound."""
-        super()._card_to_run_ahead_of(samples)
+        super()._card_to_run_ahead_of(needs_results)
 
-    def _hand_in(
-        self,
-        parts: Sequence[devices.Part],
-        scale: Number,
-        batches: Sequence[Batch] | int,
-        loss: Number | None = None,
-        weight: Number | None = None,
-        buffer_growth: float = 1.0,
-        overflowed: Number | None = None,
-        waits: bool = True,
-    ) -> None:
-        if (samples := count_samples(batches)) and weight is None:
-            weight = self._estimate_weight(samples)
-        verdict = Verdict(parts, scale, samples, loss, weight, overflowed, self.run.gradient_limit, is_hashed=False)
-        # The other parts are buffers, which differ between ranks whatever the loop does.
-        trained = {tensor.offset for tensor in self.run.tensors}
-        hashed = self._ranks.hash_to_compare([it for it in parts if it[0] in trained])
-        self._hand_in_together(_Share(batches, verdict.wait(), buffer_growth, hashed), parts, float(scale))
+    def _hand_in(self, batches: Sequence[Batch] | int, gradient: Gradient = NO_GRADIENT, waits: bool = True) -> None:
+        is_stream = isinstance(batches, int)
+        verdict = Verdict(gradient, count_samples(batches), self.run.gradient_limit, is_hashed=is_stream)
+        own = _Share(batches, verdict.wait(), gradient.buffer_growth, verdict.fingerprint)
+        self._hand_in_together(own, gradient.parts, gradient.scale)
 
     def _drop_not_finite(self) -> None:
         self._hand_in_together(_Share(outcome=Outcome(drop_reason="not_finite")), [], 1.0)
 
     def _hand_in_together(self, own: _Share, parts: Sequence[devices.Part], scale: float) -> None:
-        weigher = self._tokens.weigher
-        own, weigher.divisor = own._replace(divisor=weigher.divisor), None
         if self._turn is None:
             # This rank has missed the turn's start, so its model may have another state than rank 0's.
             own = _Share()
@@ -327,18 +295,15 @@ class DistributedOptimizer(Optimizer):
         mean: list[devices.Part] = []
 
         def fill(total: float, flat: torch.Tensor) -> None:
-            for offset, values in parts if own.is_sound and own.weight else []:
+            for offset, values in parts if shares[dist.get_rank()].is_sound and own.weight else []:
                 flat[offset : offset + values.numel()].copy_(values.view(-1)).mul_(scale * own.weight / total)
 
         def add_up(everyones: list[_Share]) -> None:
-            if not self._ranks.are_alike([it.gradient_hash for it in everyones if it.is_sound]):
-                shares.extend(everyones)
-            if self._counts.may_be_of_all([it.divisor for it in shares if it.is_sound and it.divisor]):
-                if self._counts.is_sure:
-                    weigher.refuse(OF_ALL_RANKS)
-                shares[:] = [
-                    _Share(outcome=Outcome(drop_reason="mixed_losses")) if it.is_sound else it for it in shares
-                ]
+            # Ranks whose streams have one seed would count each row several times.
+            for rank, share in enumerate(everyones):
+                earlier = [it.gradient_hash for it in everyones[:rank] if it.is_sound]
+                is_repeated = share.gradient_hash is not None and share.gradient_hash in earlier
+                shares.append(_Share(outcome=Outcome(drop_reason="repeated")) if is_repeated else share)
             if not self._is_peer:
                 self._turn = None
             if total := sum(it.weight for it in shares if it.is_sound):
@@ -351,17 +316,20 @@ class DistributedOptimizer(Optimizer):
         self._lone_steps = 0
         for reason in filter(None, (it.outcome.drop_reason for it in shares)):
             self._node.count_dropped(reason)
-        if own.outcome.drop_reason:
+        if shares[dist.get_rank()].outcome.drop_reason == "repeated":
+            message = "a batch was dropped, as another rank had the same: seed each rank's stream with its own `seed`"
+            warnings.warn(message, stacklevel=self._STEP_DEPTH + 4)
+        elif own.outcome.drop_reason:
             self._tell_of_drop(own.outcome.drop_reason)
         if self._is_peer:
             self._hand_in_mean(mean, [it for it in shares if it.is_sound])
 
     def _note_lone_step(self) -> None:
         self._lone_steps += 1
-        cause = "another rank went on without one: every rank must call step() or skip() after the same batches"
+        cause = "another rank went on without one: every rank must leave `minimize` after the same batch"
         if self._lone_steps >= MOST_LONE_STEPS:
-            raise SwarmstepError(f"{self._lone_steps} steps in a row were dropped, as {cause}")
-        warnings.warn(f"a step was dropped, as {cause}", stacklevel=self._STEP_DEPTH + 4)
+            raise SwarmstepError(f"{self._lone_steps} batches in a row were dropped, as {cause}")
+        warnings.warn(f"a batch was dropped, as {cause}", stacklevel=self._STEP_DEPTH + 4)
 
     def _hand_in_mean(self, mean: Sequence[devices.Part], sound: Sequence[_Share]) -> None:
         total = sum(it.weight for it in sound)
@@ -370,4 +338,4 @@ class DistributedOptimizer(Optimizer):
         losses = [(it.outcome.loss, it.weight) for it in sound if it.outcome.loss is not None and it.weight]
         loss = sum(one * weight for one, weight in losses) / sum(weight for _, weight in losses) if losses else None
         growth = max((it.buffer_growth for it in sound), default=1.0)
-        super()._hand_in(mean, 1.0, used, loss, total if sound else None, growth)
+        super()._hand_in(used, Gradient(mean, 1.0, loss, total if sound else None, buffer_growth=growth))

@@ -61,7 +61,7 @@ class Terms(NamedTuple):
         return self.tolerance >= 1
 
 
-class _NothingShownError(LossError):
+class NothingShownError(LossError):
     pass
 
 
@@ -84,10 +84,10 @@ class Experiments:
 
     def run_again(self, size: int) -> None:
         """A trainer makes thousands of later trials, so a failure must come again in one of a few more."""
-        with suppress(_NothingShownError):
+        with suppress(NothingShownError):
             try:
                 return self._trial(size)
-            except _NothingShownError:
+            except NothingShownError:
                 raise
             except LossError:
                 pass
@@ -110,7 +110,7 @@ class Experiments:
                     pass
                 with at_rest(self.probe.objective.model):
                     return again(*arranged)
-        raise _NothingShownError(
+        raise NothingShownError(
             "the loss cannot be checked, since nearly all batches are left out or have no finite loss and gradient: "
             "check the data, and whether the run has diverged. Filter unwanted rows out of the data set"
         )
@@ -134,7 +134,7 @@ class Experiments:
         (a, b, c, d), seed, tolerance = halves, new_seed(), self.terms.tolerance * self.leniency
         rows = [*common, *a, *b]
         # A factor that is no power of two changes every rounding in the backward pass, and none in the forward pass.
-        first, again = self.probe.gradient(rows, seed), self.probe.gradient(rows, seed, 1.01)
+        first, again = self.probe.gradient(rows, seed), self.probe.gradient(rows, seed, 0.99)
         if not first.gradient:
             raise LossError("the loss has no gradient for any trained parameter: compute it with the model it is given")
         if (noise := distance(again.gradient, first.gradient)) > MOST_NOISE and first.mean != again.mean:

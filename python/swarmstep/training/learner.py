@@ -5,6 +5,7 @@ import operator
 import time
 from collections.abc import Generator, Iterator, Sized
 from contextlib import closing, contextmanager
+from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
 from torch import Tensor
@@ -30,6 +31,16 @@ LENIENCY = 4.0
 """For a loss that has passed a stricter check: the organiser's, or the one at the start."""
 TIME_PER_TRIAL = 200
 """The next trial comes after so many times as long as the last one took."""
+
+
+@dataclass
+class Passed:
+    """The last loss that has passed a peer's first checks."""
+
+    data: object
+    given: tuple[object, ...]
+    next_trial_at: float
+    odd_rows: list[int]
 
 
 class Learner:
@@ -69,13 +80,14 @@ class Learner:
             optimizer._begin()
             self._hooks, self._terms = optimizer._local.count_hooks(), optimizer._terms
             # A loop may call `minimize` anew for each pass.
-            checked = (loss, self._collate, self.batch_size, id(data), self._hooks, self._terms)
-            if experiments and checked != optimizer._checked[0] and not optimizer.ended:
+            given, passed = (loss, self._collate, self.batch_size, self._hooks, self._terms), optimizer._passed
+            if passed is not None and passed.data is data and passed.given == given:
+                self._next_trial_at, self._feed.examples.odd = passed.next_trial_at, passed.odd_rows
+            elif experiments and not optimizer.ended:
                 optimizer._on_every_rank(self._check_first)
-                optimizer._checked = checked, data, self._next_trial_at, self._feed.examples.odd
+                optimizer._passed = Passed(data, given, self._next_trial_at, self._feed.examples.odd)
+                # The swarm may have moved on meanwhile.
                 optimizer.restore()
-            elif experiments:
-                _, _, self._next_trial_at, self._feed.examples.odd = optimizer._checked
 
     @property
     def is_experimenting(self) -> bool:
@@ -109,7 +121,7 @@ class Learner:
         optimizer, objective = self._optimizer, self._objective
         if optimizer.ended:
             return None
-        with optimizer._guarded():
+        with optimizer._guarded(has_batch=True):
             try:
                 objective.epoch = optimizer.epoch
                 self._refuse_other_size()
@@ -142,7 +154,7 @@ class Learner:
         self._objective.epoch, fingerprint = optimizer.epoch, optimizer.run.fingerprint
         theirs = json.loads(fingerprint).get("loss") if fingerprint and isinstance(self._feed, DataSet) else None
         with self._probe() as probe:
-            optimizer._local.tell_of_unshared(probe.find_moved(examples.pick(self.batch_size)))
+            probe.find_moved(examples.pick(self.batch_size))
             if theirs is None:
                 examples.find_odd(probe, SCANNED_ROWS, SCAN_S)
         is_vouched_for = False
@@ -171,6 +183,8 @@ class Learner:
         began = time.monotonic()
         yield
         self._next_trial_at = (now := time.monotonic()) + TIME_PER_TRIAL * (now - began) / trials
+        if self._optimizer._passed is not None:
+            self._optimizer._passed.next_trial_at = self._next_trial_at
 
     @contextmanager
     def _probe(self) -> Iterator[Probe]:

@@ -165,9 +165,9 @@ class Meetings:
                 level_at = time.monotonic()
             elif time.monotonic() - level_at > DEADLOCK_S:
                 raise SwarmstepError(
-                    f"this rank waits for the others to draw a batch or take a step with it, and rank {rank} waits for "
-                    "it in a collective call: every rank must read the training loader alike. To look at a batch on "
-                    "one rank, take it from the data set"
+                    f"this rank waits for the others to train with it, and rank {rank} waits for it in a collective "
+                    "call: every rank must call `minimize` and `restore` alike. To look at a batch on one rank, take "
+                    "it from the data set"
                 )
 
     def _decide(self, error: BaseException | None) -> bytes:

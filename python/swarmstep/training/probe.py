@@ -15,7 +15,7 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.utils._pytree import tree_map
 
-from ..errors import LossError
+from ..errors import LossError, SwarmstepError
 from ..model.inventory import Slot
 from .objective import Mean, Objective, checked_count, experimenting
 
@@ -24,6 +24,11 @@ Gradient = dict[str, Tensor]
 """By the parameters' names. To save memory, each matrix is folded into one row with fixed signs."""
 
 _RESTING_LAYERS = re.compile("drop|stochasticdepth|attention|attn|batchnorm", re.IGNORECASE)
+
+_IN_AN_EXPERIMENT = (
+    "swarmstep was checking the loss function, on rows that it read in this process and on batches of several sizes. "
+    "If the function needs one size, the organiser must set `batch_size`"
+)
 
 chance = random.Random()
 
@@ -106,6 +111,11 @@ class Probe:
         try:
             with self.seeded(seed):
                 yield
+        except (Void, SwarmstepError):
+            raise
+        except Exception as error:
+            vars(error).setdefault("__notes__", [_IN_AN_EXPERIMENT])
+            raise
         finally:
             self.objective.clear()
             for slot, tensor, before in self._kept:

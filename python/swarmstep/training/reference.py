@@ -183,7 +183,7 @@ def _is_rounded(probe: Probe, data: Any, batches: Sequence[Sequence[int]]) -> bo
     for numbers in batches:
         with suppress(Void):
             rows, seed = fetch(data, numbers), new_seed()
-            return distance(*(probe.gradient(rows, seed, it).gradient for it in (1.0, 1.01))) > LEAST_NOISE
+            return distance(*(probe.gradient(rows, seed, it).gradient for it in (1.0, 0.99))) > LEAST_NOISE
     return True
 
 

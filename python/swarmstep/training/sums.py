@@ -10,7 +10,6 @@ from operator import itemgetter
 import torch
 
 from .. import _core
-from ..edits import Edits
 from ..errors import SwarmstepError
 from ..model import devices
 from ..peer.records import Values
@@ -28,8 +27,6 @@ class _Sum:
         self.tensors: dict[int, torch.Tensor] = {}
         self.outcomes: dict[int, Outcome] = {}
         self.awaited: deque[tuple[int, Verdict]] = deque()
-        self.is_compared = True
-        """Whether the parameters have been found unedited since its last batch."""
         self.is_torn = False
         """Whether an exception may have left it with a part of a batch."""
 
@@ -72,18 +69,17 @@ class _Sum:
 class Sums:
     """Keeps each sum until the node cuts it. That may be in mid-batch, so a thread of its own then hands it over."""
 
-    def __init__(self, node: _core.Node, edits: Edits) -> None:
-        self._node, self._edits = node, edits
+    def __init__(self, node: _core.Node) -> None:
+        self._node = node
         self._sums: dict[int, _Sum] = {}
         self._marks: dict[devices.Device, object] = {}
         """Where each device will have added the last batch."""
         self._wary_batches = 0
-        self._is_compared = False
         self._failure: Exception | None = None
         self.late_drops: deque[str] = deque()
-        """The reasons of batches that were found unsound after their steps had returned."""
+        """The reasons of batches that were found unsound after the loop had gone on."""
         self.lock = threading.RLock()
-        """Held by whoever uses a sum, or loads the parameters."""
+        """Held by whoever uses a sum."""
         self._is_closed = False
         self._thread = threading.Thread(target=self._serve, name="swarmstep-sums", daemon=True)
         self._thread.start()
@@ -105,12 +101,6 @@ class Sums:
             self._wary_batches -= 1
             return self._wary_batches < 0
 
-    def finds_edits(self, insists: bool = False) -> bool:
-        """Whether the loop has changed parameters. Unless the caller `insists`, that may come out only later."""
-        with self.lock:
-            self._is_compared = insists or self._edits.is_due()
-            return self._is_compared and self._compare(self._edits.are_found)
-
     def add(self, ids: int | list[tuple[int, int]], verdict: Verdict, buffer_growth: float) -> None:
         """Answers the turn with a batch, and adds its gradient to the sum that the node names."""
         with self.lock:
@@ -124,9 +114,8 @@ class Sums:
             if self._node.cut_sum() not in (None, key):
                 self._deliver()
             total = self._sums.setdefault(key, _Sum())
-            total.is_compared = self._is_compared
             with total.adding(batch, verdict):
-                self._marks |= {device: device.mark() for device in self._edits.devices}
+                self._marks |= {device: device.mark() for device in verdict.parts}
 
     def _sum_of(self, batch: int) -> int:
         while True:
@@ -136,16 +125,6 @@ class Sums:
             # A node that does not want the batch says so only with its next turn, for which it may need that sum.
             if has_earlier_cut:
                 self._deliver()
-
-    def _compare(self, finds_edits: Callable[[], bool]) -> bool:
-        is_edited = finds_edits()
-        for total in self._sums.values():
-            if is_edited and not total.is_compared:
-                total.drop("parameters_changed")
-                self.late_drops.append("parameters_changed")
-                self._edits.stay_wary()
-            total.is_compared = True
-        return is_edited
 
     def _collect(self, total: _Sum, waits: bool) -> None:
         while total.awaited and (waits or total.awaited[0][1].is_known()):
@@ -180,8 +159,6 @@ class Sums:
             for device, mark in self._marks.items():
                 stack.enter_context(device.aside(mark))
             self._collect(total, waits=True)
-            if not total.is_compared:
-                self._compare(self._edits.are_found_between_steps)
             for outcome in total.outcomes.values():
                 if outcome.drop_reason:
                     self._node.count_dropped(outcome.drop_reason)

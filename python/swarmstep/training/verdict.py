@@ -17,7 +17,7 @@ LEAST_WEIGHT, MOST_WEIGHT = _core.WEIGHT_RANGE
 
 
 def number(value: Number | None, card: torch.device | None) -> Number | None:
-    """A plain number, unless it lies on a `card` that the step does not wait for."""
+    """A plain number, unless it lies on a `card` that the batch does not wait for."""
     if not isinstance(value, Tensor):
         return value
     return value.detach().reshape(()).float() if value.device == card else float(value.item())
@@ -25,6 +25,21 @@ def number(value: Number | None, card: torch.device | None) -> Number | None:
 
 def known(value: Number | None) -> float | None:
     return None if isinstance(value, Tensor) else value
+
+
+class Gradient(NamedTuple):
+    """`scale` times the `parts` is the gradient of a batch's mean `loss`, which is over `weight` things."""
+
+    parts: Sequence[devices.Part] = ()
+    scale: float = 1.0
+    loss: Number | None = None
+    weight: Number | None = None
+    is_edited: Tensor | None = None
+    """Whether it was computed on other parameters than the run's, if only the device knows that yet."""
+    buffer_growth: float = 1.0
+
+
+NO_GRADIENT = Gradient()
 
 
 class Outcome(NamedTuple):
@@ -35,20 +50,12 @@ class Outcome(NamedTuple):
 
 
 class Verdict:
-    """Whether `scale` times the `parts` is a sound mean gradient."""
+    """Whether a gradient is sound."""
 
-    def __init__(
-        self,
-        parts: Sequence[devices.Part],
-        scale: Number,
-        samples: int,
-        loss: Number | None,
-        weight: Number | None,
-        overflowed: Number | None,
-        limit: float,
-        is_hashed: bool,
-    ) -> None:
+    def __init__(self, gradient: Gradient, samples: int, limit: float, is_hashed: bool) -> None:
+        parts, scale, loss, weight, is_edited, _ = gradient
         self.fingerprint: int | None = None
+        self._is_scaled = scale < 1
         self.so_far = Outcome(known(loss), known(weight))
         """What the host knows without the device."""
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
@@ -69,12 +76,12 @@ class Verdict:
             is_sound &= loss.isfinite()
         if isinstance(weight, Tensor):
             is_sound &= weight == weight.clamp(LEAST_WEIGHT, MOST_WEIGHT)
-        if isinstance(overflowed, Tensor):
-            is_sound &= overflowed == 0
+        if is_edited is not None:
+            is_sound &= ~is_edited
         self._is_left_out = (~is_sound).float()
         self._factor = scale * (samples if weight is None else weight)
-        facts = {"is_left_out": self._is_left_out, "peak": peak, "loss": loss, "weight": weight, "scaler": overflowed}
-        unknown = {name: it for name, it in facts.items() if isinstance(it, Tensor)}
+        facts = {"is_left_out": self._is_left_out, "peak": peak, "loss": loss, "weight": weight, "edit": is_edited}
+        unknown = {name: it.float() for name, it in facts.items() if isinstance(it, Tensor)}
         self._names, self._reading = list(unknown), device.read(torch.stack(list(unknown.values())))
 
     def is_known(self) -> bool:
@@ -92,7 +99,9 @@ class Verdict:
             return Outcome(loss, weight)
         if weight is not None and 0 <= weight < LEAST_WEIGHT:
             return Outcome(weight=0.0)
-        if facts.get("scaler"):
+        if facts.get("edit"):
+            return Outcome(drop_reason="parameters_changed")
+        if self._is_scaled and math.isfinite(loss or 0.0) and not math.isfinite(facts["peak"]):
             return Outcome(drop_reason="scaler")
         is_finite = math.isfinite(facts["peak"] + (loss or 0.0)) and 0 <= (weight or 0.0) < math.inf
         return Outcome(drop_reason="too_large" if is_finite else "not_finite")

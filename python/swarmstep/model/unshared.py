@@ -1,13 +1,11 @@
 """Notices if a buffer that the run takes for a constant changes after all, and so differs between peers."""
 
-from collections.abc import Iterable
-
 import torch
 from torch import nn
 
-from . import _core
-from .model.inventory import EXTRA_STATE, Inventory, is_attention_mask, real_view
-from .model.memory import is_dense, storage_of
+from .. import _core
+from .inventory import EXTRA_STATE, Inventory, real_view
+from .memory import is_dense
 
 Place = tuple[nn.Module, str]
 """A module, and its name for a buffer or its extra state. It may hold `None` there."""
@@ -16,15 +14,7 @@ Place = tuple[nn.Module, str]
 class UnsharedBuffers:
     def __init__(self, places: dict[str, Place]) -> None:
         self._first = {name: (place, _summary(place)) for name, place in places.items()}
-        self._known = set(places)
         self._calls = 0
-
-    def add_late(self, places: dict[str, Place]) -> None:
-        """Watches those too that have been registered since. Their coming is a change."""
-        if late := {name: (place, None) for name, place in places.items() if name not in self._known}:
-            self._first.update(late)
-            self._known.update(late)
-            self._calls = 0
 
     def newly_changed(self) -> list[str]:
         """Looks at the 1st, 2nd, 4th call and so on, since masks can be large. It names each buffer once."""
@@ -36,7 +26,7 @@ class UnsharedBuffers:
             self._first[name] = place, (now := _summary(place))
             # A cast is no change of the module's.
             is_cast = before is not None and now is not None and before[0] != now[0]
-            if now != before and not is_cast and not _is_unsaved_mask(place):
+            if now != before and not is_cast:
                 changed.append(name)
                 del self._first[name]
         return changed
@@ -59,29 +49,6 @@ def extra_places(inventory: Inventory) -> dict[str, Place]:
         for prefix, module in inventory.modules.items()
         if type(module).get_extra_state is not nn.Module.get_extra_state
     }
-
-
-def unsaved_places(inventory: Inventory, averaged: Iterable[Place]) -> dict[str, Place]:
-    """The buffers with `persistent=False` that may hold what batches leave in them.
-
-    Those of transformers' models are caches that follow from their configuration, and a view follows its parameter.
-    """
-    storages = {storage_of(slot.tensor) for slot in inventory.slots.values() if slot.kind == "parameter"} - {0}
-    shared = {(id(module), key) for module, key in averaged}
-    return {
-        prefix + key: (module, key)
-        for prefix, module in inventory.modules.items()
-        if not type(module).__module__.startswith("transformers.")
-        for key, buffer in module._buffers.items()
-        if key in module._non_persistent_buffers_set and (id(module), key) not in shared
-        if storage_of(buffer) not in storages
-    }
-
-
-def _is_unsaved_mask(place: Place) -> bool:
-    module, key = place
-    tensor = getattr(module, key, None)
-    return key in module._non_persistent_buffers_set and isinstance(tensor, torch.Tensor) and is_attention_mask(tensor)
 
 
 def _summary(place: Place) -> tuple[torch.dtype, int] | None:

@@ -1,4 +1,7 @@
-"""Recognises buffers that hold samples, by what one batch has done to them. Their mean is useless."""
+"""Recognises a queue of samples by what one batch has done to it. Its mean is useless.
+
+Only runs that began before version 3003 need this. In later ones the organiser lists every buffer that changes.
+"""
 
 import re
 from collections.abc import Mapping
@@ -40,15 +43,10 @@ def find(buffers: Mapping[str, Change], numbers: Mapping[str, tuple[int, int]], 
             if any(torch.equal(it, window) for axes in places.values() for it in axes):
                 filled = [name for name, axes in places.items() if any(not (it & ~window).any() for it in axes)]
                 return [*filled, pointer] if pointer in buffers else filled
-    return [name for name, it in tables.items() if has_moved_along(it, samples)]
+    return [name for name, it in tables.items() if _has_moved_along(it, samples)]
 
 
-def is_memory_bank(change: Change, rows: int, samples: int) -> bool:
-    """Whether it has a place for each of the data set's `rows`, and the batch has written one for each sample."""
-    return any(it.sum() == samples for it in _changed_places(change, rows))
-
-
-def has_moved_along(change: Change, places: int) -> bool:
+def _has_moved_along(change: Change, places: int) -> bool:
     for axis in (axis for axis, size in enumerate(change.after.shape) if size > places):
         before, after = change.before.movedim(axis, 0), change.after.movedim(axis, 0)
         for source, target in permutations([slice(places, None), slice(-places)]):

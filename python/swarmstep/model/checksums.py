@@ -1,0 +1,66 @@
+"""Notices that parameters are not what was loaded into them, however they were written. See journal/minimize.md."""
+
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+ROW_WORDS = 512
+"""So many words of a large tensor are added up. A change that only moves values within such a row is not seen."""
+COPIED_WORDS = 2048
+"""A tensor up to this size is compared with a copy, as all those take one call together."""
+
+_WORDS = {8: torch.int64, 4: torch.int32, 2: torch.int16, 1: torch.uint8}
+
+
+class Checksums:
+    """Of some tensors' bits as they are now. Comparing reads each once, on its own device."""
+
+    def __init__(self, tensors: Sequence[Tensor]) -> None:
+        self._tensors = tensors
+        self.note_move()
+        self._first = self._current()
+
+    def note_move(self) -> None:
+        """A tensor has been given other memory."""
+        self._groups: dict[tuple[torch.device, torch.dtype], tuple[list[Tensor], list[Tensor]]] = {}
+        self._opaque: list[Tensor] = []
+        for tensor in self._tensors:
+            if (words := _words(tensor.detach())) is None:
+                self._opaque.append(tensor)
+                continue
+            copied, added = self._groups.setdefault((words.device, words.dtype), ([], []))
+            whole = len(words) - len(words) % ROW_WORDS if len(words) > COPIED_WORDS else 0
+            copied += [words[whole:]] if whole < len(words) else []
+            added += [words[:whole].view(-1, ROW_WORDS)] if whole else []
+
+    def differ(self, card: torch.device | None = None) -> Tensor | bool:
+        """The answer is left on the `card`, so that the host does not wait for it."""
+        flags = []
+        if len(current := self._current()) != len(self._first):
+            return True
+        for now, first in zip(current, self._first, strict=True):
+            if (now.device, now.dtype, now.shape) != (first.device, first.dtype, first.shape):
+                return True
+            if now.device == card:
+                flags.append((now != first).any())
+            elif not torch.equal(now, first):
+                return True
+        return torch.stack(flags).any() if flags else False
+
+    def _current(self) -> list[Tensor]:
+        groups = self._groups.items()
+        sums = [torch.cat([*copied, *(it.sum(1, dtype=kind) for it in added)]) for (_, kind), (copied, added) in groups]
+        return sums + [it.detach().to_dense().float().sum().reshape(1).view(torch.int32) for it in self._opaque]
+
+
+def _words(tensor: Tensor) -> Tensor | None:
+    """A flat view of its memory as the widest integers that fit, if its values fill one stretch of that."""
+    if type(tensor) is not Tensor or tensor.layout != torch.strided or tensor.is_quantized:
+        return None
+    ordered = tensor.permute(sorted(range(tensor.dim()), key=tensor.stride, reverse=True))
+    if not ordered.is_contiguous() or not tensor.numel():
+        return None
+    flat = ordered.as_strided([tensor.numel()], [1]).view(torch.uint8)
+    size = next(it for it in _WORDS if len(flat) % it == 0 and flat.storage_offset() % it == 0)
+    return flat.view(_WORDS[size])
