@@ -61,6 +61,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | entry | about |
 | --- | --- |
 | [reproducible-step](reproducible-step.md) | the same bits on every machine |
+| [minimize](minimize.md) | why the library runs the backward pass, and the experiments that check a loss function |
 | [batch-weights](batch-weights.md) | weighing a batch by its tokens, in seals that keep their old bytes |
 | [clipping](clipping.md) | clipping the epoch's mean, which no owner sees whole |
 | [overshoot](overshoot.md) | shares and trimming, so that quick trainers do not multiply the batch |

@@ -1,5 +1,7 @@
 # Reading a batch's weight from its loss
 
+This inference was deleted after c82c81d5: [minimize](minimize.md) says why.
+
 **The problem.** Hooks counted the labels that a module was called with, and rewrote gradients during `backward()`. That described what a module returned, and not what the loop differentiated.
 WRONG 110 to 121 all came of it. The tests had one peer, where a wrong weight cancels.
 

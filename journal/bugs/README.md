@@ -89,7 +89,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 47](wrong-47-batches-that-peer-step-mishandled.md) | `Peer.step` took a number for drawn rows, and dropped repeated batches in silence | fixed |
 | [WRONG 48](wrong-48-three-silent-mistakes-of-a-loop.md) | a replaced sampler drew rows, extra state was not loaded, and an interrupt left a batch without its gradient | fixed |
 | [WRONG 49](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | voters who had missed a warrant confirm a first answer that lacks the saved checkpoint | fixed |
-| [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) | some kinds of loop train differently from one process | **narrowed** |
+| [WRONG 60](wrong-60-loops-that-differ-from-one-process.md) | some kinds of loop train differently from one process | fixed |
 | [WRONG 100](wrong-100-voters-miss-a-plain-rollback.md) | voters who missed a plain rollback answer from the undone state | fixed |
 | [WRONG 101](wrong-101-ended-with-a-discarded-branch.md) | a trainer is told that the run has ended, with a discarded branch in its model | fixed |
 | [WRONG 102](wrong-102-backed-behind-a-cut.md) | a peer that is cut off calls old parameters backed | fixed |
@@ -181,7 +181,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | **narrowed** |
 | [WRONG 308](wrong-308-averaging-while-samples-lack.md) | a peer says `averaging` for as long as its round lacks samples | fixed |
 | [WRONG 310](wrong-310-interrupted-amend.md) | an interrupted `amend` is called done | fixed |
-| [WRONG 380](wrong-380-overwritten-buffer-is-averaged.md) | a buffer that batches overwrite with samples was averaged | **narrowed** |
+| [WRONG 380](wrong-380-overwritten-buffer-is-averaged.md) | a buffer that batches overwrite with samples was averaged | fixed |
 | [WRONG 381](wrong-381-undeclared-unknown-token.md) | `shard` missed an unknown token that only tokenizer.json names | fixed |
 | [WRONG 382](wrong-382-utf8-read-as-utf16.md) | `shard` read UTF-8 as UTF-16 | fixed |
 | [WRONG 383](wrong-383-raw-json-is-sharded.md) | `shard` took JSON lines under another suffix for text | fixed |
@@ -191,7 +191,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 388](wrong-388-quantized-weights.md) | a job took quantized `weights` for frozen ones | fixed |
 | [WRONG 390](wrong-390-consent-shows-the-first-traffic.md) | `train` asks for consent with the traffic of the run's first settings | fixed |
 | [WRONG 393](wrong-393-dropped-batch-lives-in-a-buffer.md) | a dropped batch's garbage lived on in a buffer | fixed |
-| [WRONG 400](wrong-400-batch-with-no-pass-counts.md) | a batch with no backward pass counted under a connector | **narrowed** |
+| [WRONG 400](wrong-400-batch-with-no-pass-counts.md) | a batch with no backward pass counted under a connector | fixed |
 | [WRONG 401](wrong-401-tried-wrapper-mixed-once.md) | a DDP wrapper that had been tried out still mixed one gradient | fixed |
 | [WRONG 402](wrong-402-evaluated-checkpoint-told-as-the-state.md) | a checkpoint that Lightning evaluated was told as the swarm's state | fixed |
 | [WRONG 450](wrong-450-faults-that-look-sound.md) | a faulty machine counts if it is alone, or its gradients are not far too large | **narrowed** |
@@ -216,7 +216,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 640](wrong-640-all-ranks-count-weighs-on-each.md) | a sum over all ranks' tokens weighed once for each rank | fixed |
 | [WRONG 641](wrong-641-cleared-batches-count.md) | batches counted though `zero_grad()` had cleared their gradients | fixed |
 | [WRONG 642](wrong-642-mean-times-its-share.md) | a mean that the loop multiplied by its tokens weighed by them again | fixed |
-| [WRONG 643](wrong-643-short-steps-shrink.md) | a short step shrank if the loop accumulated by hand | **narrowed** |
+| [WRONG 643](wrong-643-short-steps-shrink.md) | a short step shrank if the loop accumulated by hand | fixed |
 | [WRONG 644](wrong-644-equal-counts-taken-for-a-total.md) | counts that were equal by chance were taken for their step's total | fixed |
 | [WRONG 647](wrong-647-overfit-batches-ignored.md) | Lightning's `overfit_batches` trained on all rows | fixed |
 | [WRONG 672](wrong-672-guide-rounds-an-export.md) | the guide's way of loading an export rounded the training away | fixed |
@@ -229,7 +229,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 723](wrong-723-last-line-calls-an-epoch-backed.md) | a peer's last line called an unbacked epoch backed | fixed |
 | [WRONG 724](wrong-724-batches-dropped-for-an-unreached-branch.md) | `batches_dropped` counted batches that are in the peer's history | fixed |
 | [WRONG 725](wrong-725-saved-below-a-rollbacks-target.md) | `saved` fell below the checkpoint that a rollback went to | fixed |
-| [WRONG 704](wrong-704-all-ranks-count-in-other-spellings.md) | all ranks' count still weighed on each, unless the factor came last | **narrowed** |
+| [WRONG 704](wrong-704-all-ranks-count-in-other-spellings.md) | all ranks' count still weighed on each, unless the factor came last | fixed |
 | [WRONG 705](wrong-705-short-steps-loss-too-high.md) | a short step's loss was scaled up though it was the mean | fixed |
 | [WRONG 1140](wrong-1140-quorum-goes-back-for-one-peer.md) | a quorum gave up an anchored epoch for one peer's round on the seal before | fixed |
 | [WRONG 742](wrong-742-part-delivers-an-unpasted-amendment.md) | naming a part of an amendment that was never pasted delivers all of it | fixed |

@@ -1,6 +1,14 @@
 # WRONG 380: a buffer that batches overwrite with samples was averaged
 
-**Narrowed.** In a new run it is refused until the organiser lists it, as soon as the batches show it.
+**Fixed.** In a run that begins at version 3003, the first batch that changes an unlisted buffer outside a norm layer is refused.
+
+## The fix
+
+No rule could tell samples from a statistic by their values, so the organiser says which they are. A stored run keeps its arithmetic: its buffers stay averaged, and its queues stay each peer's own.
+
+The tests are `test_a_buffer_that_batches_overwrite_is_refused_at_the_first` and `test_but_stays_averaged_in_an_older_run`, in `python/tests/test_buffers.py`.
+
+The rest of this page is about the code at c82c81d5, which has been deleted.
 
 ## How it showed
 

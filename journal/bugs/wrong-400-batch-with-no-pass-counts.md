@@ -1,6 +1,14 @@
 # WRONG 400: a batch with no backward pass counted under a connector
 
-**Narrowed.** Found by an independent test of the connectors.
+**Fixed.** [The library now runs the backward pass](../minimize.md).
+
+## The fix
+
+A batch travels with its ids and is handed in alone, so no count can drift. A loss function that calls `backward()` is refused, and so is a `Trainer`'s own `training_step`.
+
+The tests are the cases named WRONG 400 in `python/tests/test_losses.py`, and `test_what_ran_a_backward_pass_of_its_own_is_told_the_upgrade_step_before_it_joins`, in `test_users_parts.py`.
+
+The rest of this page is about the code at c82c81d5, which has been deleted.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # WRONG 60: some kinds of loop train differently from one process
 
-**Narrowed.** The guides had admitted these, but no test showed them. Each has a remedy in [the list of open bugs](../../README.md#training-can-differ-from-one-processs).
+**Fixed.** [The library now runs the backward pass](../minimize.md), and tests the loss function by experiment.
 
 A loop that calls `model.forward` itself is now weighed rightly, and so are float labels in compiled code. Those that cannot be counted are refused, and so is a replayed CUDA graph of a model with an `Embedding`.
 An edit through `.data` is noticed. See [the design](../batch-weights.md).
@@ -14,6 +14,15 @@ An edit through `.data` is noticed. See [the design](../batch-weights.md).
 | It edits a parameter through `numpy()`, and undoes that | The edit costs its batch. `numpy()` marks a tensor's memory, and from then on every step compares all values |
 
 `python/tests/test_hidden_counts.py` and `test_swapped_weights.py` show these. Edits that are harmless but neither masks nor factors, such as a decay that is added by hand, now need `step(weight=N)`.
+
+## The fix
+
+A loop no longer sees its gradients. A hook that clips is refused before any batch counts, even if no gradient has reached its limit, since a loss 65,536 times as large must scale the gradient alike. So are a hidden count, a replayed graph, and terms with different counts unless the organiser allows for them.
+Parameters are checksummed after every batch, so an edit costs its batch however it was made.
+
+The tests are the cases named WRONG 60 of `test_a_faulty_loss_is_refused_before_any_wrong_update`, in `python/tests/test_losses.py`, and `test_an_edit_of_one_value_that_is_undone_after_a_batch_costs_just_that`, in `test_cards.py`.
+
+The rest of this page is about the code at c82c81d5, which has been deleted.
 
 ## Clipping by hand
 

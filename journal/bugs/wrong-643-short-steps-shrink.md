@@ -1,6 +1,12 @@
 # WRONG 643: a short step shrank if the loop accumulated by hand
 
-**Narrowed.** It counts as fully as a whole one, once there has been a whole one. The finder's script has an earlier short step, and one of its updates is still 27% off.
+**Fixed.** [Nothing is accumulated before it is handed in](../minimize.md), so there are no short steps.
+
+## The fix
+
+A volunteer who still divides by N is refused if the run has the organiser's reference: see the case named WRONG 643 of `test_a_faulty_loss_is_refused_before_any_wrong_update`, in `python/tests/test_losses.py`. Without a reference that is [a limit](../../docs/limits.md#other-limits).
+
+The rest of this page is about the code at c82c81d5, which has been deleted.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # WRONG 673: a wrongly weighed step counted if its counts had the proportions of the step before
 
-**Fixed.**
+**Fixed.** Its cause has since gone too: [counts are stated, and no longer inferred](../minimize.md). The case "BertForPreTraining" in `python/tests/test_losses.py` is refused before any batch counts.
+The rest of this page is about the code at c82c81d5.
 
 ## How it showed
 

@@ -1,6 +1,12 @@
 # WRONG 704: all ranks' count still weighed on each, unless the factor came last
 
-**Narrowed.** It is weighed rightly or refused, unless the loss shows neither the factor nor its own labels.
+**Fixed.** [A loss function that makes a collective call is refused](../minimize.md), whatever it does with the result.
+
+## The fix
+
+Each rank states its own count. The tests are `with_losses_that_are_refused_first`, in `python/tests/test_distributed.py`, and the case named WRONG 704 of `test_a_faulty_loss_is_refused_before_any_wrong_update`, in `python/tests/test_losses.py`.
+
+The rest of this page is about the code at c82c81d5, which has been deleted.
 
 ## How it showed
 

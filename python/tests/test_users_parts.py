@@ -241,7 +241,7 @@ def test_so_is_a_loss_that_calls_weigh_at_its_first_batch(office, programs):
             self.swarm.weigh(4)
 
     begin(office)
-    with pytest.raises(swarmstep.LossError, match=r"weigh\(N\) is gone.*`return loss, N`"):
+    with pytest.raises(swarmstep.LossError, match=r"`return loss, N` takes the place of weigh\(N\)"):
         programs.trainer(Weighing).train()
 
 

@@ -4,13 +4,13 @@ import math
 import warnings
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Any, NoReturn, SupportsFloat
+from typing import Any, SupportsFloat
 
 import torch
 from torch import nn
 
 from .. import _core
-from ..errors import LossError, ModelMismatchError
+from ..errors import ModelMismatchError
 from ..peer.member import Invitation, Settings
 from ..training.distributed import DistributedOptimizer
 from ..training.optimizer import Optimizer
@@ -23,15 +23,9 @@ class FrameworkOptimizer(Optimizer):
     """The first group's learning rate in the epoch that the last batch counted toward."""
     _has_checkpoint = False
 
-    def step(self, closure: Callable[[], Any] | None = None) -> Any:  # type: ignore[override]
+    def step(self, closure: Callable[[], Any] | None = None) -> Any:
         with torch.enable_grad():
             return None if closure is None else closure()
-
-    def weigh(self, _count: object) -> NoReturn:
-        raise LossError(
-            "swarm.weigh(N) is gone: delete it, and `return loss, N` from compute_loss or training_step instead. "
-            "CHANGELOG.md shows the steps"
-        )
 
     @property
     def epoch(self) -> int:

@@ -3,14 +3,13 @@
 import itertools
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sized
-from contextlib import suppress
 from typing import TYPE_CHECKING, Any, NamedTuple, TypedDict
 
 import numpy as np
 import torch
 from torch.utils.data import DataLoader, IterableDataset
 
-from ..errors import DataSetError, SwarmstepError
+from ..errors import DataSetError
 from ..peer.records import Batch
 from .examples import Examples
 from .probe import Collate
@@ -99,8 +98,8 @@ class DataSet:
                 if waiting is not self._draws.waiting:
                     raise DataSetError("a later pass over the rows has replaced this one")
         finally:
-            # The peer may have left.
-            with suppress(SwarmstepError):
+            # This may run as the interpreter exits, or in a forked child.
+            if waiting and self._optimizer._node.is_open():
                 self._optimizer._node.give_back([(it.start, it.stop) for batch in waiting for it in batch.ids])
 
 

@@ -12,7 +12,7 @@ from torch import nn
 
 from .. import _core
 from ..data import checks
-from ..errors import ModelMismatchError, SwarmstepError
+from ..errors import LossError, ModelMismatchError
 from ..model.local_model import LocalModel
 from ..peer.member import Invitation, Member, Settings, count_samples
 from ..peer.records import Batch, Run
@@ -124,7 +124,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         _refuse_old_loop("return None to leave a batch out, and call restore() to follow the run without training")
 
     def weigh(self, *_: Any, **__: Any) -> NoReturn:
-        _refuse_old_loop("return the count beside the loss, under a Trainer too")
+        _refuse_old_loop("`return loss, N` takes the place of weigh(N), in compute_loss and training_step too")
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         if hasattr(self, "_shown_groups"):
@@ -358,7 +358,7 @@ def _tell_of_edit() -> None:
 
 
 def _refuse_old_loop(advice: str) -> NoReturn:
-    raise SwarmstepError(
+    raise LossError(
         "a loop no longer runs its own backward pass: write `def loss(model, batch): return mean, count`, and loop "
         f"over `optimizer.minimize(loss, data, batch_size)`; {advice}. CHANGELOG.md shows programs before and after"
     )

@@ -1,0 +1,52 @@
+# The library runs the backward pass
+
+**The problem.** Up to c82c81d5 the package took any PyTorch loop, and inferred what it had meant: which rows a gradient was of, what its loss was the mean of, and whether it had been clipped.
+That took 4,500 lines and patches of PyTorch. Each independent test found loops that it misread, and the README still listed eight ways to train wrongly, most with no warning.
+
+**The design.** `Optimizer.minimize` takes a function from a batch to its mean loss and that mean's count. It draws the rows, calls the function and runs the backward pass.
+So a batch travels with its ids, nothing is accumulated, and the loop never sees a gradient. What can still be wrong is a property of one function, and can be tested by calling it.
+
+| experiment | finds |
+| --- | --- |
+| **Swap.** Batches AB and CD must add up to AD and CB | Wrong counts, and rows that affect each other |
+| **Scale.** A loss 65,536 times as large must scale its gradient alike | Clipping in any hook, even before it bites |
+| **Split.** A batch's summed loss and count must be its parts' | A sum for a mean, and padding in the mean |
+| **Repeat.** One batch and seed, twice | Noise that no seed governs, and the size of rounding |
+| **Drift.** One batch's loss, before and after all the others | State that each call moves a little |
+| **Reference.** Six pairs of rows on made-up weights must give the organiser's count, loss and gradient | One volunteer's `/ 4`, other unit or label smoothing |
+
+The swap keeps the shapes, the seed and each row's place, so dropout cancels. A failure is tried again with dropout, attention and BatchNorm layers out of training mode.
+The tolerance is 0.5%, and four times that for a loss that has passed before or matches the reference. Only the organiser can loosen it, with `batch_size` or `loss_tolerance`.
+
+A trial is the first four. There are three at the start, or one beside the reference. The next comes after 200 times as long as the last took, and at once if a hook is added or the keys are amended.
+
+## The gaps that a prototype left
+
+| gap | in the prototype | what closed it |
+| --- | --- | --- |
+| One volunteer's label smoothing | 5% off, silently. Summed over rows, its loss is nearly the same | The reference compares each batch, and has the gradient's norm and a sketch of 32 sums. Dropout is at rest, so most losses have no noise left |
+| A wrong count, with one short row in 50 | A third to a half of starts passed | Rows are scanned for the extremes of their shapes and padding: 65,536 by the organiser, or 512 by a peer with no reference. Those are in every trial |
+| Slow hidden state | Two starts in three passed | The drift. It must show twice, since a cache may be filled once |
+| Attention dropout with no padding | Two sound losses were refused | Attention layers rest too |
+
+The made-up weights have one mean for each vector and small matrices, and fit `bfloat16`. Tensors are known by their places, so wrappers do not matter.
+If the organiser's model had other frozen weights than the run's, the figures cannot be compared, and volunteers are warned in place of being refused.
+
+## Edited parameters
+
+The old code compared parameters in full only now and then, and relied on counts of writes, samples and a patch of `.data` in between. An edit that was undone in time passed.
+Now every batch is followed by a checksum, on the device, and its flag goes into the same verdict as a NaN. That deleted the comparison on the thread that hands sums over.
+Small tensors are joined and compared with a copy, and large ones are summed in rows of 4 kB. A change that only moves values within such a row is not seen.
+
+## What was tried, and failed
+
+| idea | why |
+| --- | --- |
+| Keeping `step()` beside it | With no function to call there is no experiment, so it needs the inference or blind trust |
+| A batch against two uneven parts | It refused nine sound loops, and missed clipping that had not bitten yet |
+| Comparing only gradients in the swap | bfloat16 moves distilgpt2's by up to 5%, and four of six wrong counts passed. The summed losses agree to seven digits |
+| Rows as the default count | Rare short rows were silently wrong |
+| Trials at batches 16, 64, 256 and every 1,024th | A trial costs 6 to 13 batches, so that is over 10% of the first 256 |
+| A factor of 1.01 to measure rounding | At the largest loss scale that fits, it overflowed every time. It is 0.99 |
+| Refusing every buffer with `persistent=False` that changes | Rotary tables and masks are such caches. Only the drift tells state from a cache |
+| Hashing a stream's batch in place of its gradient, so as not to wait for a card | The node renames a stream's samples by that hash, and a sum whose weights arrive late is rebuilt under the old names, and so never counted |
