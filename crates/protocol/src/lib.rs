@@ -56,7 +56,7 @@ pub use crate::types::receipt::{ReceiptError, Voucher};
 pub use crate::types::rendezvous;
 pub use crate::types::roster::{Member, PeerInfo, Roster, Started};
 pub use crate::types::seal::{
-    Ancestry, Ballot, Body, Course, Eras, Onset, PackedProposal, PackedSeal, Proposal, Seal, SealError,
+    Ancestry, Ballot, Body, Course, Eras, Leases, Onset, PackedProposal, PackedSeal, Proposal, Seal, SealError,
     UncheckedProposal, UncheckedSeal, Update,
 };
 pub use crate::types::time::Time;

@@ -7,12 +7,13 @@ use crate::allreduce::round_leader::RoundLeader;
 use crate::membership::turns::Turns;
 use crate::runtime::context::Context;
 use crate::types::anchor::SHORT_GRACE;
+use crate::types::charter::Settings;
 use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
 use crate::types::roster::{PeerInfo, Roster, group_size};
-use crate::types::seal::{Body, Course, Eras, Seal, Update};
+use crate::types::seal::{Body, Course, Eras, LeaseTerms, Seal, Update};
 use crate::types::time::ms;
 
 /// A round this young has computed little, and so loses little by being given up.
@@ -259,6 +260,9 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
     };
     let closed = parent.closed + u64::from(update.is_some());
     let course = parent.course().next(&cx.charter, cx.anchors.amendments(), epoch, closed);
+    let Settings { target, version, .. } = course.settings(&cx.charter, closed);
+    let leases =
+        LeaseTerms::of(cx.charter.rows, target, version).map(|it| parent.next_leases(it, update.as_ref(), &roster));
     Body {
         epoch,
         closed,
@@ -275,6 +279,6 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         state,
         roster,
         floor: cx.anchors.newest().floor.rank,
-        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback, course },
+        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback, course, leases },
     }
 }

@@ -107,6 +107,7 @@ impl Peer {
             roster: round.plan.roster.clone(),
             seat: round.seat?.0 as usize,
             target: self.cx.charter.target,
+            version: self.cx.charter.version(),
         })
     }
 

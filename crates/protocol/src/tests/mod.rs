@@ -10,6 +10,7 @@ mod formats;
 mod hubs;
 mod layers;
 mod layout;
+mod leases;
 mod lineage;
 mod packed;
 mod placement;

@@ -20,6 +20,7 @@ pub struct Seating {
     pub(crate) seat: usize,
     /// That of the round, which an amendment may have changed.
     pub(crate) target: Samples,
+    pub(crate) version: u32,
 }
 
 impl Seating {

@@ -2,9 +2,10 @@
 //!
 //! A sample's id is a position in one shuffle of the rows, so a seal's disjoint ids are distinct rows, and everybody
 //! checks that. What is here only makes collisions rare: one costs a contribution, never a wrong update.
-//! A large data set is gone through in passes, and a small one is shared out in lanes.
+//! A large data set is gone through in passes, by the leases in the seals, and a small one is shared out in lanes.
 
 mod lane;
+mod leased;
 mod pass;
 mod shuffle;
 #[cfg(test)]
@@ -14,18 +15,25 @@ use std::ops::Range;
 
 use lane::Lane;
 pub use lane::Seating;
+use leased::Leased;
 use pass::Pass;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shuffle::Shuffle;
+use swarmstep_tensor::Hash;
 
 use crate::types::charter::{Charter, Staleness};
 use crate::types::contribution::MAX_GAPS;
-use crate::types::ids::{Epoch, Samples};
-use crate::types::seal::Seal;
+use crate::types::ids::{Epoch, PeerKey, Samples};
+use crate::types::roster::Roster;
+use crate::types::seal::{LeaseTerms, Leases, Seal};
 
 /// How closely a trainer's gaps follow each other is judged after every so many.
 const GAPS_JUDGED: u64 = 1024;
+/// A batch that has been computed so often and never counted may be the cause of that.
+const MAX_TRIES: u8 = 4;
+
+type Batch = Vec<Range<u64>>;
 
 /// Why a data set will not do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,7 +63,15 @@ pub struct Rows {
     /// None if the rows were shuffled before they were stored.
     shuffle: Option<Shuffle>,
     rng: ChaCha8Rng,
-    /// If there is one, it chooses the rows, and the lanes do not.
+    /// Whether the charter has the count too, as seals need it for leases.
+    is_declared: bool,
+    /// Known once it has had a seat.
+    own: Option<PeerKey>,
+    /// The epoch and the hash of the newest seal that it has taken in, and whether that or its round seats this peer.
+    newest: Option<(Epoch, Hash, bool)>,
+    /// If there is one, it chooses the rows.
+    leased: Option<Leased>,
+    /// Or else this does. With neither, the lanes do.
     pass: Option<Pass>,
     /// The next id to draw.
     cursor: u64,
@@ -104,6 +120,10 @@ impl Rows {
             staleness: charter.staleness,
             shuffle,
             rng,
+            is_declared: charter.rows.is_some(),
+            own: None,
+            newest: None,
+            leased: None,
             pass: Pass::new(count, target),
             cursor,
             lanes: [None; 2],
@@ -127,10 +147,14 @@ impl Rows {
     /// The peer has been handed a batch with this tag.
     pub fn begin(&mut self, tag: Epoch, seating: &Seating) {
         self.target = seating.target;
-        self.pass =
-            self.pass.take().map_or_else(|| Pass::new(self.count, self.target), |pass| pass.with_target(self.target));
+        self.own = Some(seating.roster.0[seating.seat].info.contact.id.key);
+        self.follow_round(seating);
+        if self.leased.is_none() {
+            let pass = self.pass.take();
+            self.pass = pass.map_or_else(|| Pass::new(self.count, self.target), |pass| pass.with_target(self.target));
+        }
         if let Some(pass) = &mut self.pass {
-            pass.own = Some(seating.roster.0[seating.seat].info.contact.id.key);
+            pass.own = self.own;
             pass.on_sealed(&seating.parent);
         }
         let (round, newest) = (seating.epoch(), Lane::of(seating, self.count));
@@ -151,7 +175,34 @@ impl Rows {
 
     /// The peer has applied a seal. A slow trainer is not handed a batch after each.
     pub fn sealed(&mut self, seal: &Seal) {
+        if let Some(leases) = seal.eras.leases.as_ref().filter(|_| self.newest.is_none_or(|it| it.0 < seal.epoch)) {
+            self.follow(seal, leases, &seal.roster);
+        }
         self.pass.iter_mut().for_each(|pass| pass.on_sealed(seal));
+    }
+
+    /// Takes in the leases of a round's parent. A peer that a view change has seated has none there, so all such peers
+    /// work out those that a seal with the round's roster would have.
+    fn follow_round(&mut self, Seating { parent, roster, target, version, .. }: &Seating) {
+        let Some(terms) = LeaseTerms::of(self.is_declared.then_some(self.count), *target, *version) else {
+            return self.leased = None;
+        };
+        let is_known = |(epoch, hash, is_seated)| epoch > parent.epoch || hash == parent.hash() && is_seated;
+        if self.leased.is_none() || !self.newest.is_some_and(is_known) {
+            match parent.eras.leases.as_ref().filter(|_| self.is_in(&parent.roster)) {
+                Some(leases) => self.follow(parent, leases, &parent.roster),
+                None => self.follow(parent, &parent.next_leases(terms, None, roster), roster),
+            }
+        }
+    }
+
+    fn follow(&mut self, seal: &Seal, leases: &Leases, roster: &Roster) {
+        (self.newest, self.pass) = (Some((seal.epoch, seal.hash(), self.is_in(roster))), None);
+        self.leased.get_or_insert_with(|| Leased::new(self.count)).follow(seal, leases, roster, self.own);
+    }
+
+    fn is_in(&self, roster: &Roster) -> bool {
+        roster.0.iter().any(|member| Some(member.info.contact.id.key) == self.own)
     }
 
     /// The peer has cut a contribution with this tag.
@@ -176,6 +227,9 @@ impl Rows {
             return Err(RowsError::Batch { count, rows: self.count });
         }
         self.judge_gaps()?;
+        if let Some(leased) = &mut self.leased {
+            return Ok(leased.draw(count, &mut self.rng));
+        }
         if let Some(pass) = &mut self.pass {
             return Ok(pass.draw(count, &mut self.rng));
         }
@@ -205,7 +259,9 @@ impl Rows {
 
     /// A batch that was drawn will not be computed.
     pub fn give_back(&mut self, ids: Vec<Range<u64>>) {
-        if let Some(pass) = &mut self.pass {
+        if let Some(leased) = &mut self.leased {
+            ids.into_iter().for_each(|ids| leased.release(ids));
+        } else if let Some(pass) = &mut self.pass {
             ids.into_iter().for_each(|ids| pass.miss(ids));
         }
     }
@@ -248,6 +304,7 @@ impl Rows {
             self.gaps += used.len().saturating_sub(stint.used.len().max(1)) as u64;
             self.kept += samples;
             stint.used = used;
+            self.leased.iter_mut().for_each(|leased| leased.on_computed(stint.tag, ids));
             self.pass.iter_mut().for_each(|pass| pass.on_computed(stint.tag, ids));
             return true;
         }

@@ -1,4 +1,4 @@
-//! Passes over a large data set: a peer walks on through rows that no seal has counted. See journal/distinct-rows.md.
+//! Passes in runs whose seals have no leases: a peer walks on through rows that no seal has counted. See journal/distinct-rows.md.
 //!
 //! Each peer goes by the seals that it has seen, so nothing has to be agreed, and one that joins late repeats some rows.
 
@@ -8,6 +8,7 @@ use std::ops::Range;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use super::{Batch, MAX_TRIES};
 use crate::types::ids::{Epoch, PeerKey, Samples};
 use crate::types::seal::Seal;
 
@@ -17,12 +18,8 @@ const SPARE_TARGETS: u64 = 2;
 const SPARE_ONE_IN: u64 = 200;
 /// With fewer targets' worth of rows, the ends of passes would cost more contributions than lanes do.
 const FEWEST_TARGETS: u64 = 100;
-/// A batch that has been computed so often and never counted may be the cause of that.
-const MAX_TRIES: u8 = 4;
 /// So many of the stretches that seals have counted are remembered, at 24 bytes each.
 const MOST_COUNTED: usize = 1 << 20;
-
-type Batch = Vec<Range<u64>>;
 
 pub(super) struct Pass {
     count: u64,

@@ -10,7 +10,7 @@ use crate::fixtures::{CHARTER, TARGET, chunks, closing, contribution, roster, se
 use crate::types::seal::Seal;
 
 fn seating(peers: u32, seat: usize) -> Seating {
-    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat, target: CHARTER.target }
+    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat, target: CHARTER.target, version: 3002 }
 }
 
 proptest! {

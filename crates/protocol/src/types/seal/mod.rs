@@ -5,6 +5,7 @@
 
 mod ancestry;
 mod course;
+mod leases;
 mod packed;
 
 use std::fmt;
@@ -17,6 +18,8 @@ use swarmstep_tensor::Hash;
 
 pub use self::ancestry::Ancestry;
 pub use self::course::{Course, Onset};
+pub use self::leases::Leases;
+pub(crate) use self::leases::{LeaseTerms, seats_by_key};
 use self::packed::Changes;
 pub use self::packed::{PackedProposal, PackedSeal};
 use super::bounded;
@@ -92,11 +95,11 @@ pub struct Body {
     pub roster: Roster,
     /// The floor of the newest anchor that its proposer knew. It descends from that, even if its lineage has forgotten.
     pub floor: Rank,
-    /// The orders that had come before that anchor, and the amendments.
+    /// The orders that had come before that anchor, the amendments, and the unused rows.
     pub eras: Eras,
 }
 
-/// Which of the organiser's orders and amendments a seal's proposer knew of. Most runs have none, and then this takes one byte.
+/// Which of the organiser's orders and amendments a seal's proposer knew of, and whatever else not every seal has.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredEras", into = "StoredEras")]
 pub struct Eras {
@@ -106,6 +109,8 @@ pub struct Eras {
     pub rollback: u64,
     /// The amendments.
     pub course: Course,
+    /// The rows that are unused, from version 3003 on, if the data set is gone through in passes.
+    pub leases: Option<Leases>,
 }
 
 /// The end of a seal as it is stored and signed. The first two variants are how earlier releases encode optional eras.
@@ -114,24 +119,29 @@ enum StoredEras {
     Nothing,
     Orders([u64; 2]),
     WithCourse([u64; 2], Course),
+    WithLeases([u64; 2], Course, Leases),
 }
 
 impl From<StoredEras> for Eras {
     fn from(stored: StoredEras) -> Self {
         match stored {
             StoredEras::Nothing => Self::default(),
-            StoredEras::Orders([order, rollback]) => Self { order, rollback, course: Course::default() },
-            StoredEras::WithCourse([order, rollback], course) => Self { order, rollback, course },
+            StoredEras::Orders([order, rollback]) => Self { order, rollback, ..Self::default() },
+            StoredEras::WithCourse([order, rollback], course) => Self { order, rollback, course, leases: None },
+            StoredEras::WithLeases([order, rollback], course, leases) => {
+                Self { order, rollback, course, leases: Some(leases) }
+            }
         }
     }
 }
 
 impl From<Eras> for StoredEras {
-    fn from(Eras { order, rollback, course }: Eras) -> Self {
-        match [order, rollback] {
-            eras if course != Course::default() => Self::WithCourse(eras, course),
-            [0, 0] => Self::Nothing,
-            eras => Self::Orders(eras),
+    fn from(Eras { order, rollback, course, leases }: Eras) -> Self {
+        match ([order, rollback], leases) {
+            (eras, Some(leases)) => Self::WithLeases(eras, course, leases),
+            (eras, None) if course != Course::default() => Self::WithCourse(eras, course),
+            ([0, 0], None) => Self::Nothing,
+            (eras, None) => Self::Orders(eras),
         }
     }
 }
@@ -172,6 +182,9 @@ struct Shared {
     /// That of its update, and that of the next.
     #[serde(skip)]
     charters: [OnceLock<Arc<Charter>>; 2],
+    /// Whether its leases follow from its parent's.
+    #[serde(skip)]
+    has_next_leases: OnceLock<bool>,
     /// By itself, and as a change to its parent.
     #[serde(skip)]
     packed: [OnceLock<Arc<Changes>>; 2],
@@ -191,8 +204,8 @@ pub struct UncheckedProposal(Arc<Shared>);
 impl UncheckedProposal {
     /// Wraps a body.
     pub fn new(body: Body) -> Self {
-        let (hash, facts, plan, charters, packed) = Default::default();
-        Self(Arc::new(Shared { body, hash, facts, plan, charters, packed }))
+        let (hash, facts, plan, charters, has_next_leases, packed) = Default::default();
+        Self(Arc::new(Shared { body, hash, facts, plan, charters, has_next_leases, packed }))
     }
 
     /// The hash that names it, and the seal that it may become.
@@ -200,9 +213,12 @@ impl UncheckedProposal {
         *self.0.hash.get_or_init(|| Hash::of_value("seal", &self.0.body))
     }
 
-    /// The oldest format of a folder that can hold it. Weights and courses came with 5.
+    /// The oldest format of a folder that can hold it. Weights and courses came with 5, and leases with 8.
     pub fn folder_format(&self) -> u32 {
-        let Body { update, eras: Eras { course, .. }, .. } = &self.0.body;
+        let Body { update, eras: Eras { course, leases, .. }, .. } = &self.0.body;
+        if leases.is_some() {
+            return course.amendments().folder_format().max(8);
+        }
         let has_weights = update.iter().flat_map(Update::contributions).any(|it| it.weight.is_some());
         if has_weights || *course != Course::default() { course.amendments().folder_format() } else { 3 }
     }
@@ -230,6 +246,12 @@ impl UncheckedProposal {
             return Err(SealError::Malformed);
         }
         let (state, settings) = (body.state.root(), course.settings(charter, body.closed));
+        let leases = body.eras.leases.as_ref();
+        if leases.map(Leases::terms) != LeaseTerms::of(charter.rows, settings.target, settings.version)
+            || leases.is_some_and(|leases| !leases.are_well_formed(&body.roster))
+        {
+            return Err(SealError::Malformed);
+        }
         let is_last = course.halt().is_some() && body.closed > 0 && !body.ancestry.reaches(body.closed);
         let is_due = body.update.is_some() && body.closed.is_multiple_of(settings.checkpoint_every);
         let checkpoint_number = is_last.then_some(0).or(is_due.then_some(body.closed / settings.checkpoint_every));
@@ -349,6 +371,18 @@ impl Proposal {
         self.ancestry.next(self.floor, self.is_checkpoint().then(|| self.checkpoint()))
     }
 
+    /// The leases of a child with this update and roster.
+    pub(crate) fn next_leases(&self, terms: LeaseTerms, update: Option<&Update>, roster: &Roster) -> Leases {
+        Leases::next(terms, self.eras.leases.as_ref().map(|leases| (leases, &self.roster)), update, roster)
+    }
+
+    /// Whether its leases are those that follow from `parent`, which must be the seal that it names.
+    fn has_next_leases(&self, parent: &Proposal) -> bool {
+        let follows =
+            |leases: &Leases| *leases == parent.next_leases(leases.terms(), self.update.as_ref(), &self.roster);
+        *self.0.0.has_next_leases.get_or_init(|| self.eras.leases.as_ref().is_none_or(follows))
+    }
+
     /// The root of the state that it leads to.
     pub fn state_root(&self) -> Hash {
         self.facts().state
@@ -388,6 +422,7 @@ impl Proposal {
             && self.bases == parent.next_bases(staleness)
             && self.ancestry == parent.next_ancestry()
             && self.course().follows(parent.course(), self.epoch, self.closed)
+            && self.has_next_leases(parent)
             && (self.update.is_none() || parent.halt().is_none());
         if follows && counts && decided { Ok(()) } else { Err(SealError::BrokenChain) }
     }

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::{Ancestry, Ballot, Body, Course, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
+use super::{
+    Ancestry, Ballot, Body, Course, Leases, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update,
+};
 use crate::types::bounded;
 use crate::types::branch::Lineage;
 use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS, Span, Summary};
@@ -66,7 +68,7 @@ pub(super) struct Changes {
     inherits: bool,
     /// Whether its course is the parent's, and so is not sent.
     keeps_course: bool,
-    /// With no roster and no contributions.
+    /// With no roster and no contributions, and without leases that follow from the parent's.
     rest: Body,
     #[serde(deserialize_with = "bounded::list::<MAX_EDITS, _, _, _>")]
     edits: Vec<Edit>,
@@ -141,6 +143,9 @@ impl Changes {
         if keeps_course {
             rest.eras.course = Course::default();
         }
+        if let Some(leases) = rest.eras.leases.as_mut().filter(|_| parent.is_some_and(|it| body.has_next_leases(it))) {
+            *leases = leases.left_out();
+        }
         let edits = edits(members(parent), &body.roster.0);
         Self { needs_parent: parent.is_some(), inherits, keeps_course, rest, edits, groups, lines, stretches }
     }
@@ -184,6 +189,9 @@ impl Changes {
         if let Some(update) = &mut body.update {
             let group = |&size: &u32| lines.split_off(..size as usize)?.iter().map(&mut contribution).collect();
             update.groups = self.groups.iter().map(group).collect::<Option<_>>()?;
+        }
+        if let Some(terms) = body.eras.leases.as_ref().and_then(Leases::terms_if_left_out) {
+            body.eras.leases = Some(parent?.next_leases(terms, body.update.as_ref(), &body.roster));
         }
         Some(body)
     }
