@@ -52,6 +52,8 @@ mean; smaller ones were not tried.
 
 ## Passes
 
+This is how runs below version 3003 go through a pass. Later ones have [leases](row-leases.md).
+
 With lanes, three trainers of uneven speed that counted as many samples as there are rows used 82% of them. So a data set of 100 targets or more has no lanes (`rows/pass.rs`).
 
 | option | |

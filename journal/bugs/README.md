@@ -153,7 +153,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 160](wrong-160-status-after-pause-and-amend.md) | `status` had the wrong phase, target and advice | fixed |
 | [WRONG 161](wrong-161-held-out-is-the-runs-text.md) | `--held-out` took the run's own text at another size of shard | fixed |
 | [WRONG 162](wrong-162-one-bit-lifts-the-cap.md) | one bit in `caps.json` lifted the cap | fixed |
-| [WRONG 163](wrong-163-sole-decider-errs-alike.md) | a sole decider that errs alike twice seals a wrong state | **narrowed** |
+| [WRONG 163](wrong-163-sole-decider-errs-alike.md) | a sole decider that errs alike twice seals a wrong state | a limit |
 | [WRONG 220](wrong-220-discarded-batch-counts.md) | a batch that a connector's loop threw away still counted | fixed |
 | [WRONG 222](wrong-222-races-between-streams.md) | work on a card was not ordered between threads | fixed |
 | [WRONG 231](wrong-231-order-puts-amendments-out-of-force.md) | a forced recovery puts confirmed amendments out of force | fixed |
@@ -206,7 +206,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md) | a busy loop that is cut off is told of an end that has been taken back | **open** |
 | [WRONG 521](wrong-521-export-trusts-a-voter-in-doubt.md) | `export` trusts a voter that is in doubt | fixed |
 | [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md) | a forced order puts in force an amendment that was never pasted | fixed |
-| [WRONG 591](wrong-591-loser-of-a-long-cut-is-not-told.md) | the loser of a long cut is not told that its epochs were discarded | **narrowed** |
+| [WRONG 591](wrong-591-loser-of-a-long-cut-is-not-told.md) | the loser of a long cut is not told that its epochs were discarded | fixed |
 | [WRONG 610](wrong-610-backups-order-loses-an-amendment.md) | a forced order from a backup loses an amendment, and only warns | fixed |
 | [WRONG 611](wrong-611-abandoned-order-takes-force.md) | a rollback takes force after `sign --abandon` | fixed |
 | [WRONG 612](wrong-612-rival-amendment-wins-a-rollback.md) | at a rollback, a rival list of amendments can replace the confirmed one | **open** |
@@ -239,6 +239,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 1043](wrong-1043-data-sets-misread.md) | `shard` took in test splits, cards and Git LFS pointers | fixed |
 | [WRONG 1044](wrong-1044-scratch-rates-for-trained-weights.md) | `init` advised rates that spoil trained weights | fixed |
 | [WRONG 1045](wrong-1045-held-out-tokenizer.md) | `--held-out` compared tokenizers by their names | fixed |
+| [WRONG 910](wrong-910-visits-count-as-machines.md) | `volunteers` took each command's visit for a machine | fixed |
+| [WRONG 1060](wrong-1060-rows-repeat-after-restarts.md) | trainers that restarted used rows again, and left others out | fixed |
+| [WRONG 1061](wrong-1061-credit-has-a-hole.md) | a reboot of the first peer left a hole in `credit` for good | fixed |
 
 ## Security holes
 

@@ -1,6 +1,6 @@
 # WRONG 591: the loser of a long cut is not told that its epochs were discarded
 
-**Narrowed.** Where the lineages have forgotten the parting, the anchor's trail of floors now shows it. It cannot always.
+**Fixed.** Epochs that are not proved to be kept are left out of the counts, with a warning, until the seals between have been fetched.
 
 ## How it showed
 
@@ -15,16 +15,15 @@ A lineage keeps 16 branches before the anchored head. The count, the status's le
 
 All three now ask `Trail::kept_of` when two lineages have no branch in common. The peer has lost epochs if a floor lies further along a branch than where it left that, or lies on a foreign branch at an epoch that it has passed.
 
+That was not enough. The trail has only the last floor of each branch, so a loser can look like a peer that was only away. And it counted a branch as lost from its start, though the winner might share that.
+So the trail now gives only what is surely lost, and [the missing seals](../missing-seals.md) decide on the rest.
+
 ## Tests
 
-`the_floors_show_a_parting_that_the_lineage_has_forgotten`, in `crates/protocol/src/tests/lineage.rs`. The test after it shows that a peer which was only away is told of no loss.
-Both test only that rule. Its three users have no test. The case was run again on real peers, with restarts of one peer and of four: all 20 epochs were told of and left the chart.
+`a_parting_shows_though_the_winners_next_branch_outlasted_the_lost_one` and its neighbours, in `crates/protocol/src/tests/lineage.rs`.
+For the status, `epochs_before_a_long_gap_are_not_counted_until_its_seals_show_whether_they_were_kept`, in `crates/node/src/status/tests.rs`.
+For the batches, `so_are_those_of_a_branch_that_only_the_seals_in_a_long_gap_show_to_be_abandoned`, in `crates/protocol/src/tests/training.rs`.
 
 ## Cost
 
-A branch that has missed a floor and had none counts as lost from its start. That is too many if the winner too had its first few epochs.
-
-## What is left
-
-The trail has only the last floor of each branch. If the winners too changed view at the cut, and stayed on that branch beyond the loser's last epoch, the loser looks like a peer that was only away, and is told of too few epochs or none.
-To tell them apart, an anchor would need each branch's first floor too, which changes the wire and the disk's format. The expected failure is `a_parting_shows_though_the_winners_next_branch_outlasted_the_lost_one`.
+If the seals never come, the epochs since the peer's last floor stay out of its counts though the run may have kept them. Their batches are then not counted as dropped.

@@ -1,6 +1,6 @@
 # WRONG 618: `credit` counts undone epochs if its peer was off for two rollbacks
 
-**Fixed.** Epochs that a missed rollback may have undone are of unknown standing, and are not counted. That is shown for rollbacks only, by a script that CI does not run.
+**Fixed.** Epochs that a missed rollback or forced recovery may have undone are of unknown standing, and are not counted.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ A returning peer gets only the last order. A floor that was older than that orde
 
 ## Fix
 
-An order and its floor each name the last rollback before them. An older floor is taken to be kept only if the folder has those too (`crates/node/src/audit/floors.rs`).
+A floor links seals across an order only if that order's trail has it (`crates/node/src/audit/floors.rs`). We first also believed an older floor if the folder had every rollback since. But a missed forced recovery leaves no such mark.
 
 ## Tests
 
-[The finder's script](../../outside/bugs/open/wrong_618_credit_counts_rolled_back_epochs.py), which takes about 12 minutes.
+`a_floor_that_is_older_than_the_last_orders_trail_links_nothing`, in that file. [The finder's script](../../outside/bugs/open/wrong_618_credit_counts_rolled_back_epochs.py) takes about 12 minutes.
 
 ## Cost
 
-Such a folder also leaves out the epochs that the missed rollback kept, unless the last order lists their floors. Use a peer that stayed. A missed forced recovery leaves no such mark, and that case was not tested.
+Such a folder also leaves out the epochs that were kept, until its peer has fetched [the missing seals](../missing-seals.md).

@@ -1,6 +1,6 @@
 # WRONG 725: `saved` fell below the checkpoint that a rollback went to
 
-**Fixed.** That is, for peers that have run since the checkpoint was saved. One that has restarted can still say less.
+**Fixed.**
 
 ## How it showed
 
@@ -12,7 +12,7 @@ After an order the status fell back on the ledger's saved checkpoints, which are
 
 ## Fix
 
-It also goes by all that it has known to be saved in this life.
+It also goes by all that it has known to be saved in any life. Those are in its ledger, the newest 1,024.
 
 ## Tests
 
@@ -20,4 +20,4 @@ It also goes by all that it has known to be saved in this life.
 
 ## Cost
 
-None. A peer that has restarted since such a checkpoint was saved no longer knows that it was. Like the newcomer of [WRONG 108](wrong-108-saved-is-none-after-a-rollback.md), it says less until three voters have signed again.
+Up to 120 KB in the ledger. A peer that never heard of the save says less until three voters have signed again, like the newcomer of [WRONG 108](wrong-108-saved-is-none-after-a-rollback.md).

@@ -214,7 +214,8 @@ def test_the_checkpoint_that_a_rollback_goes_back_to_is_still_called_saved(offic
     assert first.saved == target
 
 
-def test_so_is_one_that_the_anchors_no_longer_named(office):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_so_is_one_that_the_anchors_no_longer_named(office, restarts):
     office.init(1, checkpoint_every=2)
     first, told = office.first(), set()
     others = [office.join(name, first.address) for name in ("ann", "ben")]
@@ -223,6 +224,10 @@ def test_so_is_one_that_the_anchors_no_longer_named(office):
     others[1].close()
     target = max(told - {None} - {checkpoint["epoch"] for checkpoint in first.status()["checkpoints"]})
     seal = next(seal.hash for seal in first.seals() if seal.epoch == target)
+    if restarts:
+        address = first.address
+        first.close()
+        first = office.first(listen=address, public_address=address)
     command("rollback", "--seal", seal[:16], "--dir", office.dir, "--peer", first.address, "--yes", "--force")
     wait_until(lambda: first.status()["epochs_discarded"])
     first.skip()

@@ -4,7 +4,7 @@
 mod floors;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -52,7 +52,7 @@ pub enum Standing {
     Unknown,
 }
 
-/// Seals that the peer never saw, since it caught up by fetching a later state.
+/// Seals that the peer has passed over by fetching a later state, and has not fetched since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gap {
     /// The epoch of the kept seal before it, or 0.
@@ -111,18 +111,19 @@ impl Audit {
         let genesis = Seal::genesis(&charter);
         let (logged, torn_bytes) = read_seals(folder)?;
         let mut seals = HashMap::from([(genesis.hash(), genesis.clone())]);
-        let mut tip = genesis.clone();
+        let (mut tip, mut parents) = (genesis.clone(), HashSet::new());
         for (number, record) in (1..).zip(logged) {
             let unchecked = record.map_err(|error| match error {
                 FolderError::Damaged(_) => AuditError::Damaged(number),
                 other => other.into(),
             })?;
             let seal = signed.check(unchecked, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
-            seals.insert(seal.hash(), seal.clone());
-            // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
+            let fills_gap = seals.insert(seal.hash(), seal.clone()).is_none() && parents.contains(&seal.hash());
+            parents.insert(seal.parent);
+            // A peer that restarts logs the seals from its stored state on again, and has not thereby left those after them.
             // That state may be older than the tip's lineage.
             let is_replayed = seal.epoch < tip.epoch && !tip.lineage.reaches_back_to(seal.epoch);
-            if !is_replayed && !tip.descends_from(seal.rank()) {
+            if !fills_gap && !is_replayed && !tip.descends_from(seal.rank()) {
                 tip = seal;
             }
         }

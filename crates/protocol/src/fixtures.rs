@@ -148,6 +148,15 @@ pub fn sealed(body: Body) -> Seal {
     voted(body).check(&CHARTER, &ORGANISER, VERIFIER).expect("the body keeps every rule")
 }
 
+/// Twenty more epochs, each on a new branch. Each view change is anchored before the next, so the first are forgotten.
+pub fn views_after(from: &Seal) -> Vec<Seal> {
+    let next = |tip: &Seal| {
+        let body = closing(tip, 9, &chunks(1.0));
+        Some(sealed(Body { lineage: body.lineage.clone().trimmed_to(tip.rank()), ..body }))
+    };
+    std::iter::successors(next(from), next).take(20).collect()
+}
+
 /// Visits every state of a model, and fails with the path to any that breaks a property.
 pub fn explore<M>(model: M)
 where

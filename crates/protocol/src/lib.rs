@@ -60,6 +60,7 @@ pub use crate::types::seal::{
     UncheckedProposal, UncheckedSeal, Update,
 };
 pub use crate::types::time::Time;
+pub use crate::types::unproved::{KnownFloor, Unproved};
 pub use crate::types::weight::{Amount, BadWeight, Weight};
 pub use crate::wire::action::{AccumulatorId, Action, JobId, ShardParts, Work};
 pub use crate::wire::assurance::Assurance;

@@ -69,6 +69,20 @@ pub fn assert_folders_agree_with_the_record(run: &Run, phrases: &[&str]) {
     phrases.iter().for_each(|phrase| assert!(said.contains(phrase), "no audit said `{phrase}`:\n{said}"));
 }
 
+/// Some peer of a real run has logged a seal after its child, and none has a gap left since its first seal.
+pub fn assert_missed_seals_were_fetched(run: &Run) {
+    let Some(folder) = &run.folder else { return };
+    let mut has_fetched = false;
+    for peer in run.survivors() {
+        let folder = folder.join("peers").join(&**peer);
+        let gaps = Audit::of(&folder).unwrap().gaps;
+        assert!(gaps.iter().all(|gap| gap.after.0 == 0), "{peer}: {gaps:?}");
+        let logged = Vec::from_iter(read_seals(&folder).unwrap().0.map(|seal| seal.unwrap().proposal));
+        has_fetched |= logged.windows(2).any(|pair| pair[0].epoch_and_parent().1 == pair[1].hash());
+    }
+    assert!(has_fetched, "no peer has had a gap");
+}
+
 /// Has each peer that left a branch of a real run go back to it, shorter though it is, and restart from before the fork.
 pub fn assert_a_restart_brings_back_no_lost_branch(run: &Run) {
     let Some(folder) = &run.folder else { return };
@@ -133,6 +147,10 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
 
     fs::write(&path, forge(&[&seals[..2], &seals[3..]].concat())).unwrap();
     assert_eq!(audit_json(&folder)["gaps"], json!([{ "after": 2, "before": 4, "closed": 1 }]));
+    assert!(String::from_utf8(audit(&folder, &[]).stdout).unwrap().contains("gap: "));
+    // The seal that fills it comes last in the log, and does not end the history.
+    fs::write(&path, forge(&[&seals[..2], &seals[3..], &seals[2..3]].concat())).unwrap();
+    assert_eq!(Audit::of(&folder).unwrap().kept().count(), seals.len());
 
     // After a gap with more rosters than a lineage remembers, a floor still shows what was kept, unless an order came between.
     let [floor, fourth, fifth] = [1, 3, 4].map(|at| charter.check(seals[at].clone(), &Ed25519Verifier).unwrap());

@@ -66,8 +66,9 @@ fn two_halves_both_train_and_then_become_one(run: &Run) {
 
 fn a_small_side_trains_and_then_yields_to_the_large_one(run: &Run) {
     assert_eq!(assert_parted_and_met(run, 2), None);
+    crate::audit::assert_folders_agree_with_the_record(run, &["abandoned"]);
     // The small side has missed more seals than are ever passed on.
-    crate::audit::assert_folders_agree_with_the_record(run, &["abandoned", "gap: "]);
+    crate::audit::assert_missed_seals_were_fetched(run);
 }
 
 fn a_longer_branch_yields_to_a_quorum_which_then_skips_to_its_epoch(run: &Run) {

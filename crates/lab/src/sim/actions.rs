@@ -29,8 +29,8 @@ impl Shift<'_> {
             Action::Discard(accumulator) => process.trainer.discard(accumulator),
             Action::Run(job, work) => process.run(now, job, work, charter, self.commons.audit, &machine.disk)?,
             Action::Adopt { seal, state, .. } => self.commons.audit.taken(charter, seal.hash(), &state)?,
-            // Only `swarmstep audit` reads the chain on a disk.
-            Action::Log(_) => {}
+            // The chain on a disk serves only for audits and counts, and is not simulated.
+            Action::Log(_) | Action::LogEarlier(_) | Action::SearchLog { .. } => {}
             // A symbol takes no memory, and shelving holds nothing up.
             Action::Shelve(_) => {}
             Action::Delete(seal) => {

@@ -8,7 +8,7 @@ pub(crate) mod pool;
 mod wanted;
 mod wire;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -58,6 +58,8 @@ struct State {
     gate: Gate,
     /// How many open connections each pass has admitted. The gate's own list will not do, since it forgets.
     present: HashMap<(PeerKey, VolunteerKey), usize>,
+    /// The keys whose passes are not saved, since they have not behaved as peers. A command such as `export` has one for each call.
+    callers: HashSet<PeerKey>,
     unannounced: Vec<Revocation>,
     saved_revocations: usize,
     /// Their file could not be read at the start. It must be before it is written.
@@ -133,6 +135,7 @@ impl Admission {
             has_new_passes: true,
             gate,
             present: HashMap::new(),
+            callers: HashSet::new(),
             unannounced: Vec::new(),
             wanted: Wanted::default(),
             directory: Directory::default(),
@@ -192,9 +195,16 @@ impl Admission {
         let (mut state, bearer) = (self.state(), (pass.peer, pass.volunteer.key));
         *state.present.entry(bearer).or_default() += 1;
         state.has_met_anybody |= pass.peer != self.pass.peer;
+        if state.gate.pass_of(&pass.peer).is_none() && !state.wanted.contains(&pass.peer) {
+            state.callers.insert(pass.peer);
+        }
         state.wanted.found(&pass.peer);
         state.has_new_passes |= state.gate.pass_of(&pass.peer) != Some(&pass);
         state.gate.remember(pass);
+        let State { callers, gate, .. } = &mut *state;
+        if callers.len() > 2 * swarmstep_trust::MAX_ACQUAINTANCES {
+            callers.retain(|caller| gate.pass_of(caller).is_some());
+        }
         Presence(self.clone(), bearer)
     }
 
@@ -278,9 +288,16 @@ impl Admission {
         self.state().present.keys().copied().collect()
     }
 
+    /// Has the pass of a key kept, since that is a machine's which takes part in the run.
+    pub(crate) fn take_for_machine(&self, peer: &PeerKey) {
+        let mut state = self.state();
+        state.has_new_passes |= state.callers.remove(peer);
+    }
+
     /// Whose peer that is. If it is unknown, other peers will be asked.
     pub(crate) fn volunteer_of(&self, peer: &PeerKey) -> Option<Volunteer> {
         let mut state = self.state();
+        state.has_new_passes |= state.callers.remove(peer);
         let known = state.gate.pass_of(peer).map(|pass| pass.volunteer.clone());
         if known.is_none() {
             state.wanted.insert(*peer);
@@ -334,7 +351,10 @@ impl Admission {
     }
 
     pub(crate) fn save_passes(&self) -> Result<(), FolderError> {
-        let passes: Vec<_> = self.gate(|gate| gate.passes().cloned().collect());
+        let passes = {
+            let State { gate, callers, .. } = &*self.state();
+            Vec::from_iter(gate.passes().filter(|pass| !callers.contains(&pass.peer)).cloned())
+        };
         self.dossier.lock().expect("nothing panics while it holds this").write_passes(&passes)
     }
 }

@@ -28,17 +28,41 @@ impl<'a> Floors<'a> {
             return false;
         };
         let since = Vec::from_iter(self.orders.iter().filter(|it| era < it.id.era && it.id.era <= later.eras.order));
-        // A floor that is older than an order's whole trail is before all that the order kept. With no trail it kept nothing.
-        // But a rollback that the peer has missed may have undone it first.
-        let is_known = |rollback: u64| rollback <= era || since.iter().any(|it| it.id.era == rollback);
-        let keeps = |order: &AnchorBody| {
-            let is_older = order.floor.rank.epoch > floor.epoch && order.trail != Default::default();
-            order
-                .has_passed(floor)
-                .unwrap_or(is_older && is_known(order.rollback) && is_known(order.floor.rank.rollback))
-        };
+        // An order does not name the one before it. So the peer may have missed one, and only a trail that has the floor shows
+        // that no order has undone it.
         floor.epoch <= later.floor.epoch
             && (era == later.eras.order || since.iter().any(|it| it.id.era == later.eras.order))
-            && since.iter().all(|order| keeps(order))
+            && since.iter().all(|order| order.has_passed(floor) == Some(true))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_protocol::{AnchorId, Lineage};
+    use swarmstep_tensor::Hash;
+
+    use super::*;
+    use crate::fixtures::{charter, seal};
+
+    /// Whether a floor at epoch 5 is linked across a gap in which an order was given, whose trail begins on this branch and epoch.
+    fn is_linked(first_branch: u8, first_epoch: u64) -> bool {
+        let on = |branch| Lineage::default().fork(RoundId(Hash([branch; 32])), Rank::default());
+        let (own, ordered) = (seal(5, &on(1), |_| {}), seal(90, &on(9), |_| {}));
+        let witness = seal(6, &on(1), |body| body.floor = own.rank());
+        let later = seal(100, &on(9), |body| (body.floor, body.eras.order) = (ordered.rank(), 7));
+        let trail = postcard::to_stdvec(&vec![([first_branch; 8], Epoch(first_epoch))]).unwrap();
+        let order = AnchorBody {
+            id: AnchorId { era: 7, number: 0 },
+            floor: ordered.checkpoint(),
+            trail: postcard::from_bytes(&trail).unwrap(),
+            ..AnchorBody::genesis(&charter())
+        };
+        Floors::new(&[&witness, &later], &[Arc::new(order)]).link(&own, &later)
+    }
+
+    /// The order looks the same if a forced recovery before it has given that floor up.
+    #[test]
+    fn a_floor_that_is_older_than_the_last_orders_trail_links_nothing() {
+        assert_eq!([is_linked(1, 40), is_linked(2, 40)], [true, false]);
     }
 }

@@ -47,6 +47,7 @@ mod page;
 pub(crate) mod permit;
 mod place;
 mod room;
+mod seal_index;
 mod seal_log;
 mod states;
 #[cfg(test)]
@@ -83,6 +84,7 @@ pub use original::{Certainty, ORIGINAL_FILE};
 pub use outer_mark::usual_mark_places;
 pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;
+pub(crate) use seal_index::SealIndex;
 pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
 pub use states::state_files;
 pub(crate) use states::{last_stored_epoch, read_state, stored_seals, write_spare_state};

@@ -18,7 +18,7 @@ use super::file;
 pub const SEALS_FILE: &str = "seals.log";
 pub(super) const OLDER_SEALS_FILE: &str = "older-seals.log";
 /// A folder with a file of this name keeps every seal, however large its log grows.
-const KEEP_ALL_FILE: &str = "keep-all-seals";
+pub(super) const KEEP_ALL_FILE: &str = "keep-all-seals";
 /// Where the last record was to lie that was too long to be known for a torn one without its header.
 const LONG_RECORD_FILE: &str = "long-seal";
 /// Over a thousand seals of a swarm of 800.
@@ -41,8 +41,8 @@ pub fn keep_all_seals(folder: &Path) -> Result<(), FolderError> {
 }
 
 /// The seals that the peer in `folder` has logged, in order, and the length in bytes of a torn last record, which is
-/// left out. Any other damage is an error. After a restart or a change of branch epochs repeat, and where the peer
-/// caught up there are gaps.
+/// left out. Any other damage is an error. After a restart or a change of branch epochs repeat. Where the peer
+/// caught up there are gaps, whose seals may come later, newest first.
 pub fn read_seals(
     folder: &Path,
 ) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>> + use<>, u64), FolderError> {
@@ -200,7 +200,7 @@ fn promised_end(file: &mut File, within: &Range<u64>) -> io::Result<Option<u64>>
 }
 
 /// The body of the first record `within` these bytes. Past a damaged header, only one that verifies will do.
-fn next_record(file: &mut File, within: Range<u64>) -> io::Result<Option<Range<u64>>> {
+pub(super) fn next_record(file: &mut File, within: Range<u64>) -> io::Result<Option<Range<u64>>> {
     file.seek(SeekFrom::Start(within.start))?;
     let (mut reader, mut window) = (BufReader::new(file), 0u64);
     for start in within.start + 1..=within.end {
@@ -219,7 +219,10 @@ fn next_record(file: &mut File, within: Range<u64>) -> io::Result<Option<Range<u
     Ok(None)
 }
 
-fn read_record(file: &mut (impl Read + Seek), record: &Range<u64>) -> io::Result<Option<Vec<UncheckedSeal>>> {
+pub(super) fn read_record(
+    file: &mut (impl Read + Seek),
+    record: &Range<u64>,
+) -> io::Result<Option<Vec<UncheckedSeal>>> {
     let mut body = vec![0; (record.end - record.start) as usize];
     file.seek(SeekFrom::Start(record.start))?;
     file.read_exact(&mut body)?;

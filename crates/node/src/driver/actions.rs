@@ -72,6 +72,13 @@ impl Driver {
                 self.watcher.enter(self.clock.now(), &self.peer, &seal, &self.admission);
                 self.storage.files.submit(storage::Task::Log(vec![seal]));
             }
+            Action::LogEarlier(seal) => {
+                self.watcher.enter_earlier(self.clock.now(), &seal);
+                self.storage.files.submit(storage::Task::Log(vec![seal]));
+            }
+            Action::SearchLog { peer, seal } => {
+                self.storage.seal_search.submit(super::seal_search::Task::Search(peer, seal));
+            }
             Action::Delete(seal) => self.storage.files.submit(storage::Task::Delete(seal)),
             Action::DeleteUpdate(seal) => self.storage.updates.submit(storage::UpdateTask::Delete(seal)),
             Action::RememberNorms(norms) => self.storage.files.submit(storage::Task::RememberNorms(norms)),

@@ -5,6 +5,7 @@ mod arithmetic;
 mod cores;
 mod optimizing;
 mod replaying;
+mod seal_search;
 mod shelving;
 mod stepping;
 mod storage;
@@ -329,6 +330,9 @@ impl Driver {
                 });
                 let message = decoded.ok()?;
                 self.count(message.traffic());
+                if matches!(message, Message::Hail(_) | Message::Round(..)) {
+                    self.admission.take_for_machine(&from.key);
+                }
                 Event::Received { from, message, payload: chunk.map(payload) }
             }
             NetEvent::Barred(error) => {

@@ -12,9 +12,10 @@ use swarmstep_protocol::{Anchor, Charter, Epoch, Event, JobId, NormMemory, Paylo
 use swarmstep_tensor::{Chunk, Hash, Stage, checkpoint};
 use tracing::warn;
 
+use super::seal_search;
 use super::worker::{Reports, Worker, measured};
 use crate::clock::Clock;
-use crate::disk::{self, Deletions, Folder, JournalCheck, Lock, Page, Room};
+use crate::disk::{self, Deletions, Folder, JournalCheck, Lock, Page, Room, SealIndex};
 use crate::status::Paperwork;
 
 /// With the limit on a worker's backlog, this bounds the seals that wait for a disk that hangs.
@@ -44,6 +45,8 @@ pub(super) struct Storage {
     pub votes: Worker<(JobId, Box<VoteFile>, Vec<Anchor>, bool)>,
     pub updates: Worker<UpdateTask>,
     pub files: Worker<Task>,
+    /// It writes nothing, so it is not waited for.
+    pub seal_search: Arc<Worker<seal_search::Task>>,
     _lock: Arc<Lock>,
 }
 
@@ -106,6 +109,8 @@ impl Storage {
                 undeleted_updates.note("an update", seal, updates.delete(seal));
             }
         })?;
+        let seal_search = Arc::new(seal_search::spawn(SealIndex::new(&path, Seal::genesis(&charter).hash()), reports)?);
+        let log_reader = seal_search.clone();
         let files = Worker::spawn_merging("disk", reports, merge, move |task, reports| match task {
             Task::Store { job, seal, state, checkpoint } => {
                 undeleted_states.cancel(seal.hash());
@@ -145,15 +150,16 @@ impl Storage {
                 base.forget(seal);
                 undeleted_states.note("a state", seal, states.delete(seal));
             }
-            Task::Log(new) => seals
-                .iter_mut()
-                .try_for_each(|log| log.append_all(new.iter().map(Seal::unchecked)))
-                .unwrap_or_else(|error| warn!("{error}")),
+            Task::Log(new) => {
+                let appended = seals.iter_mut().try_for_each(|log| log.append_all(new.iter().map(Seal::unchecked)));
+                appended.unwrap_or_else(|error| warn!("{error}"));
+                log_reader.submit(seal_search::Task::Refresh);
+            }
             Task::Paperwork(paperwork) => paperwork.write(),
             Task::RememberNorms(norms) => disk::norms(&path).write(&norms),
             Task::Remember(known) => addresses.write(&known).unwrap_or_else(|error| warn!("{error}")),
         })?;
-        Ok(Self { marks, votes, updates, files, _lock: lock })
+        Ok(Self { marks, votes, updates, files, seal_search, _lock: lock })
     }
 
     /// Finishes all writes, and only then gives up the folder.

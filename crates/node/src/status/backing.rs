@@ -73,10 +73,6 @@ impl Backing {
         self.assurance.backed_in(newest).map(|epoch| epoch.min(seal.epoch))
     }
 
-    pub(super) fn all_saved(&self) -> impl Iterator<Item = Checkpoint> {
-        self.saved.iter().copied()
-    }
-
     /// Whether a checkpoint is known to be saved that is later than the announced epoch.
     pub(super) fn knows_of_later_save(&self) -> bool {
         self.assurance.saved.zip(self.announced.as_ref()).is_some_and(|(saved, seal)| saved.rank.epoch > seal.epoch)

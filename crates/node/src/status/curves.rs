@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::report::{HeldOutLoss, Measures};
 use crate::net::evaluations::MAX_EVALUATORS;
@@ -16,11 +16,6 @@ pub(super) struct Curves {
 }
 
 impl Curves {
-    /// An earlier version's ledger ends before its curves.
-    pub fn or_empty<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        Ok(Self::deserialize(from).unwrap_or_default())
-    }
-
     pub fn is_news(&self, name: &str, epoch: u64) -> bool {
         let rival = self.held_out.get(name).or_else(|| self.held_out.get(self.first_to_go()?));
         rival.and_then(|points| points.last()).is_none_or(|last| last.epoch < epoch)
@@ -45,9 +40,9 @@ impl Curves {
         }
     }
 
-    pub fn discard_after(&mut self, epoch: u64) {
-        self.measures.retain(|&measured, _| measured <= epoch);
-        self.held_out.values_mut().for_each(|points| points.retain(|point| point.epoch <= epoch));
+    pub fn discard(&mut self, is_lost: impl Fn(u64) -> bool) {
+        self.measures.retain(|&epoch, _| !is_lost(epoch));
+        self.held_out.values_mut().for_each(|points| points.retain(|point| !is_lost(point.epoch)));
         self.held_out.retain(|_, points| !points.is_empty());
     }
 

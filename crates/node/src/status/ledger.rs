@@ -6,13 +6,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{AnchorBody, Charter, Checkpoint, Epoch, HOLDERS_TO_SAVE, Lineage, PeerKey, Rank, Seal};
+use serde::{Deserialize, Deserializer, Serialize};
+use swarmstep_protocol::{
+    AnchorBody, Charter, Checkpoint, Epoch, HOLDERS_TO_SAVE, KnownFloor, Lineage, PeerKey, Rank, Seal, Unproved,
+};
 use swarmstep_tensor::Stage;
 use swarmstep_trust::Name;
 
 use super::curves::Curves;
-use super::report::{Contributor, EpochRecord, HeldOutLoss, Measures, Run, SavedCheckpoint, Status};
+use super::report::{Contributor, EpochRecord, HeldOutLoss, Measures, Run, SavedCheckpoint, Status, Warning};
 use super::spike;
 use crate::disk::Jotting;
 use crate::net::evaluations::Evaluation;
@@ -25,6 +27,8 @@ const MAX_SHARES: usize = 20_000;
 /// Beyond so many contributors, those who gave least are forgotten.
 const MAX_CONTRIBUTORS: usize = 20_000;
 const SHOWN_CONTRIBUTORS: usize = 50;
+/// No holder keeps more checkpoints than this, so no rollback goes further.
+const MAX_EVER_SAVED: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -57,8 +61,22 @@ pub(crate) struct Ledger {
     pub(super) stored: Vec<u64>,
     /// Why the peer left, if it has, and was not asked to.
     pub(super) ending: Option<String>,
-    #[serde(deserialize_with = "Curves::or_empty")]
+    #[serde(deserialize_with = "or_default")]
     curves: Curves,
+    /// That of the last seal that was entered.
+    #[serde(deserialize_with = "or_default")]
+    floor: KnownFloor,
+    /// Epochs from before a gap that may have been discarded. They are in neither the history nor the totals.
+    #[serde(deserialize_with = "or_default")]
+    unproved: Unproved<Entry>,
+    /// All the checkpoints that it has known to be saved, in that order. An order may go back to any of them.
+    #[serde(deserialize_with = "or_default")]
+    ever_saved: Arc<VecDeque<Checkpoint>>,
+}
+
+/// An earlier version's ledger ends before such a field.
+fn or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 impl Ledger {
@@ -97,11 +115,19 @@ impl Ledger {
             stored: Vec::new(),
             ending: None,
             curves: Curves::default(),
+            floor: KnownFloor::default(),
+            unproved: Unproved::default(),
+            ever_saved: Arc::default(),
         }
     }
 
     /// Takes the next seal of the peer's history. One that it has had before, as after a restart, changes nothing.
-    pub(super) fn enter(&mut self, seal: &Seal, duration: Option<Duration>, measures: Measures) {
+    pub(super) fn enter(&mut self, anchor: &AnchorBody, seal: &Seal, duration: Option<Duration>, measures: Measures) {
+        if self.has_had(seal.rank()) {
+            return;
+        }
+        self.cross_gap(anchor, seal);
+        self.floor = KnownFloor::of(seal);
         let update = seal.update.as_ref().map(|update| {
             let mut shares = BTreeMap::<PeerKey, u64>::new();
             for contribution in update.contributions() {
@@ -115,14 +141,14 @@ impl Ledger {
             };
             (record, shares)
         });
-        if self.advance(seal.rank(), &seal.lineage, update) {
-            self.curves.measures.insert(seal.epoch.0, measures);
-            self.curves.keep_measures_of(&self.history().map(|record| record.epoch).collect());
-            // A roster is drawn up before its seal, so the first after a checkpoint may not list the holders yet.
-            for (saved, holders) in self.checkpoints.iter_mut().filter(|(it, _)| it.rank.closed + 1 < seal.closed) {
-                let holding = seal.roster.0.iter().filter(|member| member.info.checkpoints.contains(saved));
-                *holders = holding.map(|member| member.info.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
-            }
+        self.advance(seal.rank(), &seal.lineage, update);
+        self.curves.measures.insert(seal.epoch.0, measures);
+        let unproved = self.unproved.ranks().map(|rank| rank.epoch.0);
+        self.curves.keep_measures_of(&self.history().map(|record| record.epoch).chain(unproved).collect());
+        // A roster is drawn up before its seal, so the first after a checkpoint may not list the holders yet.
+        for (saved, holders) in self.checkpoints.iter_mut().filter(|(it, _)| it.rank.closed + 1 < seal.closed) {
+            let holding = seal.roster.0.iter().filter(|member| member.info.checkpoints.contains(saved));
+            *holders = holding.map(|member| member.info.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
         }
     }
 
@@ -144,13 +170,8 @@ impl Ledger {
     }
 
     /// The newest saved checkpoint that the organiser's orders have kept. The log knows of none if they undid its last.
-    /// The ledger has only a few, so it also goes by all that were `seen` in this life.
-    pub(super) fn saved_despite_orders(
-        &self,
-        anchor: &AnchorBody,
-        seen: impl Iterator<Item = Checkpoint>,
-    ) -> Option<Checkpoint> {
-        let known = self.checkpoints.iter().map(|&(saved, _)| saved).chain(seen);
+    pub(super) fn saved_despite_orders(&self, anchor: &AnchorBody) -> Option<Checkpoint> {
+        let known = self.checkpoints.iter().map(|&(saved, _)| saved).chain(self.ever_saved.iter().copied());
         known.filter(|saved| anchor.id.era > 0 && anchor.has_passed(saved.rank) == Some(true)).max()
     }
 
@@ -175,6 +196,9 @@ impl Ledger {
         self.checkpoints.retain(|(known, _)| Some(*known) == saved || Some(*known) < saved && is_past(known));
         if let Some(saved) = saved.filter(|&saved| self.saved() != Some(saved)) {
             self.checkpoints.push_back((saved, HOLDERS_TO_SAVE as u32));
+            let ever_saved = Arc::make_mut(&mut self.ever_saved);
+            ever_saved.push_back(saved);
+            ever_saved.drain(..ever_saved.len().saturating_sub(MAX_EVER_SAVED));
         }
     }
 
@@ -192,26 +216,27 @@ impl Ledger {
         self.names.iter().filter_map(|(key, name)| Some((*key, name.parse().ok()?))).collect()
     }
 
-    /// Moves on to the seal of this rank and lineage. False if that is one of the past.
+    /// Whether the seal of this rank is one of the past.
+    fn has_had(&self, rank: Rank) -> bool {
+        // A peer starts from a stored state of any age and branch. It announces nothing until it is as far as it was.
+        let is_replayed = !self.has_moved && rank.epoch < self.newest.0.epoch;
+        is_replayed || self.newest.1.includes(self.newest.0, rank)
+    }
+
+    /// Moves on to the seal of this rank and lineage, unless that is one of the past.
     pub(super) fn advance(
         &mut self,
         rank: Rank,
         lineage: &Lineage,
         update: Option<(EpochRecord, BTreeMap<PeerKey, u64>)>,
-    ) -> bool {
-        // A peer starts from a stored state of any age and branch. It announces nothing until it is as far as it was.
-        let is_replayed = !self.has_moved && rank.epoch < self.newest.0.epoch;
-        if is_replayed || self.newest.1.includes(self.newest.0, rank) {
-            return false;
+    ) {
+        if self.has_had(rank) {
+            return;
         }
         self.has_moved = true;
         self.take_back(rank, lineage, u64::MAX);
         self.newest = (rank, lineage.clone());
-        let Some((record, shares)) = update else { return true };
-        for (&key, &samples) in &shares {
-            let total = self.totals.entry(key).or_default();
-            *total = total.saturating_add(samples);
-        }
+        let Some((record, shares)) = update else { return };
         let record = EpochRecord {
             epoch: rank.epoch.0,
             samples: shares.values().sum(),
@@ -219,49 +244,91 @@ impl Ledger {
             after_gap: self.recent.back().map_or(0, |before| before.rank.closed) + 1 != rank.closed,
             ..record
         };
-        self.recent.push_back(Entry { rank, record, shares: shares.into_iter().collect() });
+        self.count(Entry { rank, record, shares: shares.into_iter().collect() });
         self.forget();
-        true
     }
 
-    /// Takes out the epochs that `seal` lacks, if the two histories parted so long ago that only the anchor remembers it.
-    pub(super) fn take_back_long_lost(&mut self, anchor: &AnchorBody, seal: &Seal) {
-        if let Some(kept) = anchor.kept_after_long_parting(self.newest.0, &self.newest.1, seal) {
-            self.take_back(seal.rank(), &seal.lineage, kept);
+    fn count(&mut self, entry: Entry) {
+        for &(key, samples) in &entry.shares {
+            let total = self.totals.entry(key).or_default();
+            *total = total.saturating_add(samples);
         }
+        self.recent.insert(self.recent.partition_point(|it| it.rank.epoch < entry.rank.epoch), entry);
+    }
+
+    /// Takes the newest epoch out of the history and the totals, if this is true of it.
+    fn uncount_if(&mut self, is_so: impl Fn(Rank) -> bool) -> Option<Entry> {
+        let entry = self.recent.pop_back_if(|entry| is_so(entry.rank))?;
+        for &(key, samples) in &entry.shares {
+            self.totals.entry(key).and_modify(|total| *total = total.saturating_sub(samples));
+        }
+        self.totals.retain(|_, total| *total > 0);
+        Some(entry)
+    }
+
+    /// Takes out the epochs that `seal` lacks, and sets aside those that it may lack, if its lineage no longer tells.
+    fn cross_gap(&mut self, anchor: &AnchorBody, seal: &Seal) {
+        let kept = anchor.kept_after_long_parting(self.newest.0, &self.newest.1, seal);
+        self.take_back(seal.rank(), &seal.lineage, kept.unwrap_or(u64::MAX));
+        if self.newest.1.last_shared(self.newest.0, seal.rank(), &seal.lineage).is_some() {
+            return;
+        }
+        let (floor, mut unproved) = (self.floor, Vec::new());
+        while let Some(entry) = self.uncount_if(|own| !floor.proves(own, seal, anchor)) {
+            unproved.push((entry.rank, entry));
+        }
+        unproved.reverse();
+        self.unproved.insert(unproved, seal);
+    }
+
+    pub(super) fn has_unproved(&self) -> bool {
+        self.unproved.ranks().next().is_some()
+    }
+
+    /// Takes a seal from a gap. Gives how many of the epochs before that it shows to have been discarded.
+    pub(super) fn enter_earlier(&mut self, seal: &Seal) -> u64 {
+        let [kept, lost] = self.unproved.judge(seal);
+        kept.into_iter().for_each(|entry| self.count(entry));
+        self.curves.discard(|epoch| lost.iter().any(|entry| entry.rank.epoch.0 == epoch));
+        if lost.iter().any(|entry| entry.shares.is_empty()) {
+            self.count_anew();
+        }
+        lost.len() as u64
     }
 
     /// Takes out the epochs that are not in the history of `tip`, which has `kept` so many updates at most. If it no longer
     /// knows who gave what to one of them, it counts from now on, as a newcomer does.
     fn take_back(&mut self, tip: Rank, lineage: &Lineage, kept: u64) {
-        let (old_tip, old_lineage) = &self.newest;
+        let (old_tip, shared) = (self.newest.0, self.newest.1.last_shared(self.newest.0, tip, lineage));
         // After a rollback only that stays which is known to.
         let is_rollback = tip.rollback != old_tip.rollback;
         let is_gone = |old: Rank| {
             old.closed > kept || is_discarded(old, tip, lineage) || is_rollback && !lineage.includes(tip, old)
         };
         let (mut has_discarded, mut is_exact) = (is_rollback, true);
-        while let Some(discarded) = self.recent.pop_back_if(|entry| is_gone(entry.rank)) {
+        self.unproved.retain(|old| !is_gone(old));
+        while let Some(discarded) = self.uncount_if(is_gone) {
             has_discarded = true;
             is_exact &= !discarded.shares.is_empty();
-            for (key, samples) in discarded.shares {
-                self.totals.entry(key).and_modify(|total| *total = total.saturating_sub(samples));
-            }
-            self.totals.retain(|_, total| *total > 0);
         }
-        let shared = old_lineage.last_shared(*old_tip, tip, lineage).or(has_discarded.then_some(Epoch(0)));
+        let shared = shared.or(has_discarded.then_some(Epoch(0)));
         if let Some(shared) = shared.filter(|_| self.recent.is_empty()) {
             is_exact &= self.older.last().is_none_or(|record| record.epoch <= shared.0);
             self.older.retain(|record| record.epoch <= shared.0);
         }
         if has_discarded {
-            self.curves.discard_after(self.history().last().map_or(0, |record| record.epoch));
+            let last = self.history().last().map_or(0, |record| record.epoch);
+            self.curves.discard(|epoch| epoch > last);
         }
         if !is_exact {
-            std::mem::take(&mut self.recent).into_iter().for_each(|entry| self.retire(entry.record));
-            self.retired = 0;
-            self.totals.clear();
+            self.count_anew();
         }
+    }
+
+    fn count_anew(&mut self) {
+        std::mem::take(&mut self.recent).into_iter().for_each(|entry| self.retire(entry.record));
+        (self.retired, self.unproved) = (0, Unproved::default());
+        self.totals.clear();
     }
 
     fn forget(&mut self) {
@@ -275,6 +342,7 @@ impl Ledger {
         if self.recent.len() > MAX_RECENT
             && let Some(entry) = self.recent.pop_front()
         {
+            self.unproved.retain(|unproved| unproved.epoch > entry.rank.epoch);
             self.retire(entry.record);
         }
         if self.totals.len() > MAX_CONTRIBUTORS {
@@ -334,6 +402,7 @@ impl Ledger {
         };
         let losses = self.recent.iter().filter_map(|Entry { record, .. }| Some((record.epoch, record.loss?)));
         let spike = spike::find(losses, self.stored.iter().copied());
+        let unproved = self.unproved.ranks().count() as u64;
         Status {
             run: self.run.clone(),
             peer: self.me.to_string(),
@@ -347,7 +416,10 @@ impl Ledger {
             history: self.history().copied().collect(),
             measures: self.curves.measures.clone(),
             held_out: self.curves.held_out.clone(),
-            warnings: spike.into_iter().collect(),
+            warnings: spike
+                .into_iter()
+                .chain((unproved > 0).then_some(Warning::Unproved { epochs: unproved }))
+                .collect(),
             checkpoints: self.checkpoints.iter().map(checkpoint).collect(),
             contributors,
             contributor_count,

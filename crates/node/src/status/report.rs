@@ -321,6 +321,11 @@ pub enum Warning {
         /// How many of its epochs were given up.
         epochs: u64,
     },
+    /// After a long absence it cannot tell whether the run has kept its last epochs, until it has fetched the seals between.
+    Unproved {
+        /// How many epochs its counts leave out for that.
+        epochs: u64,
+    },
 }
 
 impl fmt::Display for Warning {
@@ -384,6 +389,11 @@ impl fmt::Display for Warning {
                 "the run had {had} updates, and has gone on from {}, as no later state was left undamaged on a disk in \
                  reach: if you have a sound copy of a folder, stop the peers and start from that",
                 if kept == 0 { "its first weights".into() } else { format!("update {kept}") },
+            ),
+            Self::Unproved { epochs } => write!(
+                f,
+                "{epochs} of this peer's epochs may have been discarded while it was away, and are left out of its counts \
+                 unless other peers have the seals that show otherwise",
             ),
             Self::Discarded { epochs } => write!(
                 f,

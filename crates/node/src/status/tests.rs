@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use swarmstep_protocol::{Epoch, Lineage, PeerKey, Rank, RoundId};
+use swarmstep_protocol::{AnchorBody, Epoch, Lineage, PeerKey, Rank, RoundId};
 use swarmstep_tensor::Hash;
 
 use super::curves::Curves;
 use super::ledger::Ledger;
-use super::{EpochRecord, Run};
+use super::{EpochRecord, Run, Warning};
+use crate::fixtures::{charter, seal};
 use crate::net::evaluations::Evaluation;
 
 const ME: PeerKey = PeerKey([1; 32]);
@@ -71,6 +72,39 @@ fn the_samples_of_a_discarded_branch_are_taken_back() {
     assert_eq!(status.history.iter().map(|record| record.epoch).collect::<Vec<_>>(), [1, 2, 3, 8, 9]);
     assert_eq!(status.contributors.iter().map(|share| share.samples).collect::<Vec<_>>(), [30, 20]);
     assert_eq!(status.samples_counted, 30);
+}
+
+/// The winners have left the peer's branch after this epoch, and have since changed view at every epoch up to 30.
+fn winners_at(epoch: u64, own: &Lineage, parting: u64) -> Lineage {
+    // As trimmed to a head, a lineage has only the newest sixteen.
+    let (start, first) =
+        if epoch < parting + 16 { (own.clone(), parting + 1) } else { (Lineage::default(), epoch - 15) };
+    (first..=epoch).fold(start, |it, at| fork(&it, 100 + at as u8, at - 1))
+}
+
+#[test]
+fn epochs_before_a_long_gap_are_not_counted_until_its_seals_show_whether_they_were_kept() {
+    for (parting, discarded) in [(7, 0), (4, 3)] {
+        let (mut ledger, own) = begin();
+        let anchor = AnchorBody::genesis(&charter());
+        let floor = rank(&own, 2);
+        enter(&mut ledger, &own, 1..=7, ME);
+        ledger.enter(&anchor, &seal(8, &own, |body| body.floor = floor), None, Default::default());
+        let mut winners = vec![seal(parting + 1, &winners_at(parting + 1, &own, parting), |_| {})];
+        for epoch in parting + 2..=30 {
+            let parent = winners[winners.len() - 1].hash();
+            winners.push(seal(epoch, &winners_at(epoch, &own, parting), |it| (it.parent, it.floor) = (parent, floor)));
+        }
+        ledger.enter(&anchor, &winners.pop().unwrap(), None, Default::default());
+        let mut ledger: Ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
+        let status = ledger.status();
+        assert_eq!((status.samples_counted, status.warnings), (20, vec![Warning::Unproved { epochs: 5 }]));
+
+        assert_eq!(winners.iter().rev().map(|seal| ledger.enter_earlier(seal)).sum::<u64>(), discarded);
+        let status = ledger.status();
+        assert_eq!((status.samples_counted, status.warnings), (10 * parting, Vec::new()));
+        assert!(status.history.iter().map(|record| record.epoch).eq(1..=parting));
+    }
 }
 
 #[test]

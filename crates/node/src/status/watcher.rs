@@ -195,12 +195,23 @@ impl Watcher {
                 time: self.rhythm.time_of(seal.hash()),
             };
             let ledger = Arc::make_mut(&mut self.ledger);
-            ledger.take_back_long_lost(peer.anchors().newest(), seal);
-            ledger.enter(seal, self.rhythm.duration_of(seal.hash()), measures);
+            ledger.enter(peer.anchors().newest(), seal, self.rhythm.duration_of(seal.hash()), measures);
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
             // This asks around for those who only help, so that they count as seen.
             seal.roster.0.iter().for_each(|member| _ = admission.volunteer_of(&member.info.contact.id.key));
             self.unwritten = true;
+        }
+    }
+
+    /// Takes a seal from a gap in that history.
+    pub(crate) fn enter_earlier(&mut self, now: Time, seal: &Seal) {
+        // This asks around for their names, which `credit` will want.
+        seal.roster.0.iter().for_each(|member| _ = self.admission.volunteer_of(&member.info.contact.id.key));
+        if self.ledger.has_unproved() {
+            self.unwritten = true;
+            if let epochs @ 1.. = Arc::make_mut(&mut self.ledger).enter_earlier(seal) {
+                self.discard(now, epochs);
+            }
         }
     }
 
@@ -261,10 +272,7 @@ impl Watcher {
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
         let anchor = peer.anchors().newest();
         self.board.backing().follow(anchor);
-        let saved = snapshot
-            .assurance
-            .saved
-            .or_else(|| self.ledger.saved_despite_orders(anchor, self.board.backing().all_saved()));
+        let saved = snapshot.assurance.saved.or_else(|| self.ledger.saved_despite_orders(anchor));
         self.board.backing().look(Moment::now(), swarmstep_protocol::Assurance { saved, ..snapshot.assurance });
         self.look_back(peer, snapshot);
         if self.ledger.saved() != saved {

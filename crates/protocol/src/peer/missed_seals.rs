@@ -55,27 +55,37 @@ impl Peer {
     }
 
     pub(super) fn on_ask_seal(&mut self, from: PeerId, hash: Hash) {
-        let seal = self.replica.chain.get(hash).or_else(|| self.checkpoints.journaled_seal(hash));
-        if let Some(seal) = seal.filter(|_| !self.is_too_busy_for(from)) {
-            let answer = Message::MissedSeal(seal.unchecked());
-            self.occupy_desk(answer.encoded_len() as u64);
-            self.cx.send(from.into(), answer);
+        if !self.is_too_busy_for(from) {
+            match self.replica.chain.get(hash).or_else(|| self.checkpoints.journaled_seal(hash)) {
+                Some(seal) => self.send_seal(from, seal.unchecked()),
+                None => self.search_log(from, hash),
+            }
         }
     }
 
+    pub(super) fn send_seal(&mut self, to: PeerId, seal: UncheckedSeal) {
+        let answer = Message::MissedSeal(seal);
+        self.occupy_desk(answer.encoded_len() as u64);
+        self.cx.send(to.into(), answer);
+    }
+
     pub(super) fn on_missed_seal(&mut self, from: PeerId, seal: UncheckedSeal) {
-        if self.missed_seals.wanted.is_none_or(|(wanted, _)| wanted != seal.proposal.hash()) {
+        let hash = seal.proposal.hash();
+        let is_wanted = self.missed_seals.wanted.is_some_and(|(wanted, _)| wanted == hash);
+        if !is_wanted && !self.lacks_in_log(hash) {
             return;
         }
-        match seal.check(&self.cx.charter, self.cx.anchors.organiser(), &*self.cx.signer) {
-            Ok(seal) => {
-                if self.replica.chain.prepend(seal, self.cx.charter.staleness) {
-                    self.missed_seals.donor = Some(from.into());
-                    self.training.settle(&self.cx, &self.replica.chain);
-                    self.cx.wake_soon();
-                }
-            }
-            Err(error) => self.cx.refuse(Some(from), error),
+        let seal = match seal.check(&self.cx.charter, self.cx.anchors.organiser(), &*self.cx.signer) {
+            Ok(seal) => seal,
+            Err(error) => return self.cx.refuse(Some(from), error),
+        };
+        if self.lacks_in_log(hash) {
+            self.on_lacked_seal(from, seal.clone());
+        }
+        if is_wanted && self.replica.chain.prepend(seal, self.cx.charter.staleness) {
+            self.missed_seals.donor = Some(from.into());
+            self.training.settle(&self.cx, &self.replica.chain);
+            self.cx.wake_soon();
         }
     }
 }

@@ -8,6 +8,7 @@ pub(crate) mod finish;
 mod fork_choice;
 mod inbox;
 pub(crate) mod lender;
+mod log_gaps;
 mod missed_seals;
 mod reads;
 mod snapshot;
@@ -26,6 +27,7 @@ use self::backfill::Filling;
 pub use self::finish::Finish;
 use self::finish::Finishing;
 use self::lender::Lender;
+use self::log_gaps::LogGaps;
 use self::missed_seals::MissedSeals;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
 use self::startup::{Clearance, Hearsay};
@@ -98,6 +100,7 @@ pub struct Peer {
     /// Since when it has known that the run is closed, and could not go by a seal that says so.
     unsealed_close_at: Option<Time>,
     missed_seals: MissedSeals,
+    log_gaps: LogGaps,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
     lobby: Lobby,
@@ -170,6 +173,7 @@ impl Peer {
             amendments_timer: ReportTimer::default(),
             unsealed_close_at: None,
             missed_seals: MissedSeals::default(),
+            log_gaps: LogGaps::default(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
             rendezvous: Rendezvous::default(),
@@ -245,6 +249,8 @@ impl Peer {
             Event::Reread { stored, updates, unreadable } => {
                 self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
+            Event::LogGaps(lacked) => self.on_log_gaps(lacked),
+            Event::LogSearched { peer, seal } => self.on_log_searched(peer, seal),
             Event::Space(space) => self.checkpoints.on_space(space),
             Event::Unsent { message, chunk } => {
                 self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
@@ -416,6 +422,7 @@ impl Peer {
         self.advance_reads();
         self.ask_witnesses();
         self.ask_for_earlier();
+        self.fill_log_gaps();
         self.look_around();
         self.look_for_finish();
         self.look_for_unsealed_close();

@@ -65,6 +65,11 @@ impl Peer {
             || self.desk.given_until > self.cx.now + CHARITY_AHEAD && self.is_stranger(peer)
     }
 
+    /// Whether it may send what nobody waits for, and still have room for papers.
+    pub(super) fn has_room_at_desk(&self) -> bool {
+        self.desk.free_at <= self.cx.now + PAPERS_QUEUE / 2
+    }
+
     /// The papers for a peer whose tip is `theirs`.
     fn papers(&self, theirs: Rank) -> Papers {
         let news = self.replica.chain.news_for(theirs, self.cx.anchors.newest().head);

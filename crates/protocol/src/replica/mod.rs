@@ -239,7 +239,7 @@ impl Replica {
                 (self.held, self.spent) = (None, None);
             }
             self.origin.resume_at(cx.now, &seal);
-            self.hold(cx, Held { seal, state, applied: None });
+            self.hold_unlogged(cx, Held { seal, state, applied: None });
         }
     }
 
@@ -250,21 +250,30 @@ impl Replica {
     }
 
     fn hold(&mut self, cx: &mut Context, held: Held) {
+        self.log_up_to(cx, held.seal.hash());
+        self.hold_unlogged(cx, held);
+    }
+
+    fn log_up_to(&mut self, cx: &mut Context, seal: Hash) {
+        let history = self.chain.up_to(seal);
+        let unlogged = history.iter().rposition(|seal| Some(seal.hash()) == self.logged).map_or(0, |at| at + 1);
+        history[unlogged..].iter().filter(|seal| seal.epoch.0 > 0).for_each(|seal| cx.act(Action::Log(seal.clone())));
+        self.logged = Some(seal);
+    }
+
+    /// The log's end says which history the peer is on. A state from its disk may be of one that it has left, so that is
+    /// logged only once the peer announces it, or goes on from it.
+    fn hold_unlogged(&mut self, cx: &mut Context, held: Held) {
         let spent = self.spent.take();
         let (seal, before) = (&held.seal, self.held.as_ref().map(|before| &before.seal).or(spent.as_ref()));
         let epochs = before.map_or(0, |before| {
-            match cx.anchors.newest().kept_after_long_parting(before.rank(), &before.lineage, seal) {
-                Some(kept) => before.closed.saturating_sub(kept),
-                None => before.lineage.discarded_for(before.rank(), seal.rank(), &seal.lineage),
-            }
+            let kept = cx.anchors.newest().kept_after_long_parting(before.rank(), &before.lineage, seal);
+            let by_floors = kept.map_or(0, |kept| before.closed.saturating_sub(kept));
+            before.lineage.discarded_for(before.rank(), seal.rank(), &seal.lineage).max(by_floors)
         });
         if epochs > 0 {
             cx.note(Note::Discarded { epochs });
         }
-        let history = self.chain.up_to(seal.hash());
-        let unlogged = history.iter().rposition(|seal| Some(seal.hash()) == self.logged).map_or(0, |at| at + 1);
-        history[unlogged..].iter().filter(|seal| seal.epoch.0 > 0).for_each(|seal| cx.act(Action::Log(seal.clone())));
-        self.logged = Some(seal.hash());
         self.chain.trim(seal.hash());
         (self.held, self.shelved, self.unreadable) = (Some(held), false, None);
         cx.wake_soon();
@@ -421,12 +430,14 @@ impl Replica {
             self.recall.get_or_insert_with(|| cx.run(Work::Recall(state.clone())));
             return;
         }
-        let (epoch, root, backed) = (seal.epoch, Manifest::of(state).root(), self.assurance.has_quorum);
+        let (seal, state, applied) = (seal.clone(), state.clone(), *applied);
+        self.log_up_to(cx, seal.hash());
+        let (epoch, root, backed) = (seal.epoch, Manifest::of(&state).root(), self.assurance.has_quorum);
         match applied.filter(|_| self.shown == Some(seal.parent)) {
             Some(update) => cx.note(Note::Applied { epoch, seal: seal.hash(), update, state: root, backed }),
             None => cx.note(Note::CaughtUp { epoch, seal: seal.hash(), state: root, backed }),
         }
-        cx.act(Action::Adopt { seal: seal.clone(), state: state.clone(), assurance: self.assurance });
         self.shown = Some(seal.hash());
+        cx.act(Action::Adopt { seal, state, assurance: self.assurance });
     }
 }

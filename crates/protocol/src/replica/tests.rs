@@ -11,7 +11,7 @@ use crate::types::chain::Chain;
 use crate::types::charter::Staleness;
 use crate::types::ids::{FileId, InvitationId};
 use crate::wire::message::Testimony;
-use crate::{Epoch, Seal};
+use crate::{Action, Epoch, Seal};
 
 /// A replica that holds the first state, and has nobody to fetch from.
 fn at_genesis() -> (Context, Replica, Seal) {
@@ -19,6 +19,24 @@ fn at_genesis() -> (Context, Replica, Seal) {
     let mut replica = Replica::new(genesis.clone(), Mark::new(Epoch(0)));
     replica.resume(&mut cx, genesis.clone(), chunks(0.0).into());
     (cx, replica, genesis)
+}
+
+#[test]
+fn a_state_from_the_disk_is_logged_only_once_the_peer_goes_on_from_it() {
+    let (mut cx, mut replica, genesis) = at_genesis();
+    let stored = sealed(closing(&genesis, 1, &chunks(1.0)));
+    let next = sealed(closing(&stored, 0, &chunks(2.0)));
+    let logged = |cx: &mut Context| {
+        let seal = |action| if let Action::Log(seal) = action { Some(seal.epoch.0) } else { None };
+        Vec::from_iter(cx.actions.drain(..).filter_map(seal))
+    };
+    replica.is_held_back = true;
+    replica.resume(&mut cx, stored, chunks(1.0).into());
+    replica.advance(&mut cx, &mut Exchange::default(), None);
+    assert!(logged(&mut cx).is_empty());
+    replica.chain.extend(vec![next.clone()], Staleness::Zero).unwrap();
+    replica.step_to(&mut cx, Held { seal: next, state: chunks(2.0).into(), applied: None });
+    assert_eq!(logged(&mut cx), [1, 2]);
 }
 
 #[test]

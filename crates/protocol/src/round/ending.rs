@@ -25,13 +25,19 @@ impl Round {
         Some(Rehearsal { round: self.plan.id, update, twice: self.decider.is_some() && self.plan.deciders.len() == 1 })
     }
 
+    /// As a checker, says what the draft leads to, or else how far it is from knowing that.
+    pub(super) fn report_to_decider(&mut self, cx: &mut Context, replica: &Replica, exchange: &Exchange) {
+        let Some((update, _)) = self.draft.as_ref().filter(|_| self.checkers.include(self.seat)) else { return };
+        match replica.outcome(&self.parent, self.plan.id, Some(*update)) {
+            Some(state) => self.checkers.report(cx, &self.plan, *update, state),
+            // Nobody waits for one that is fetching a whole state.
+            None if replica.is_ready() => self.checkers.report_download(cx, &self.plan, exchange.download(cx.now)),
+            None => {}
+        }
+    }
+
     /// Votes, and as the swarm's proposer proposes.
     pub(super) fn decide(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
-        if let Some((update, _)) = self.draft.as_ref().filter(|_| self.checkers.include(self.seat))
-            && let Some(state) = replica.outcome(&self.parent, self.plan.id, Some(*update))
-        {
-            self.checkers.report(cx, &self.plan, *update, state);
-        }
         let (plan, parent, decider) = (&*self.plan, &self.parent, self.decider.as_mut()?);
         let outcome = |update| replica.outcome(parent, plan.id, update);
         if let Some(state) = decider.pending().and_then(|proposal| outcome(proposal.update_root())) {

@@ -279,6 +279,7 @@ impl Round {
         // The others' users see the epoch before meanwhile. A member that has just started may tell none below the newest.
         let owes_first_answer = self.seat.is_some() && !status.announced;
         exchange.claim.is_lagging = lag.is_some() && (is_closing || !status.ready || owes_first_answer);
+        self.report_to_decider(cx, replica, exchange);
         let outcome = self.decide(cx, status, replica);
         self.note_stage(cx);
         outcome
@@ -320,6 +321,7 @@ impl Round {
         if !leader.is_due(cx) {
             return;
         }
+        leader.awaits_checker = self.checkers.are_fetching(cx, &self.plan);
         leader.advance(cx, &self.plan, exchange, &mut self.bequest);
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);

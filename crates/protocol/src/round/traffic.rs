@@ -93,6 +93,7 @@ impl Round {
                     leader.rehearsals.insert(seat, (update, state));
                 }
             }
+            RoundMessage::Fetching(lacking) => self.checkers.on_fetching(cx, plan.seat_of(from), lacking),
             RoundMessage::Keeping(report) if report.is_well_formed(cx.shards.len()) => {
                 if let (Some(leader), Some(seat)) = (&mut self.round_leader, plan.seat_of(from)) {
                     leader.on_keeper_report(seat, report);

@@ -53,24 +53,25 @@ fn held_by(seal: &Seal, index: u32) -> Vec<Range<u64>> {
 fn a_member_keeps_its_rows_and_a_newcomer_gets_those_of_one_that_has_left() {
     let charter = run_of(10_000);
     let first = next(&charter, &Seal::genesis(&charter), &[(0, 0..2), (1, 5000..5002)], &[0, 1]);
-    assert_eq!([0, 1].map(|index| held_by(&first, index)), [[2..5000], [5002..10_000]]);
+    assert_eq!([0, 1].map(|index| held_by(&first, index)).concat(), [2..5000, 5002..10_000]);
     let second = next(&charter, &first, &[(0, 2..6)], &[1, 7]);
-    assert_eq!([7, 1].map(|index| held_by(&second, index)), [[6..5000], [5002..10_000]]);
+    assert_eq!([7, 1].map(|index| held_by(&second, index)).concat(), [6..5000, 5002..10_000]);
 }
 
 #[test]
-fn a_peer_that_restarts_draws_on_where_the_seals_have_left_off_and_goes_back_with_a_rollback() {
+fn a_peer_that_restarts_draws_on_past_what_it_may_have_offered_and_goes_back_with_a_rollback() {
     let charter = run_of(10_000);
     let first = next(&charter, &Seal::genesis(&charter), &[(0, 0..2), (1, 5000..5002)], &[0, 1]);
     let second = next(&charter, &first, &[(0, 2..6)], &[0, 1]);
     let mut undone =
         Body { epoch: Epoch(9), closed: 1, update: None, ..child(&charter, &first, &[], roster_of([0, 1])) };
     undone.eras.leases = Some(first.next_leases(leases(&first).terms(), None, &undone.roster));
+    undone.state = first.state.clone();
     let mut rows = Rows::new(&charter, 10_000, 0).unwrap();
-    for (parent, drawn) in [(second, 6..10), (check(&charter, undone).unwrap(), 2..6)] {
+    for (parent, drawn) in [(second, 10..18), (check(&charter, undone).unwrap(), 2..10)] {
         let (tag, roster) = (parent.epoch.next(), parent.roster.clone());
         rows.begin(tag, &Seating { parent, roster, seat: 0, target: charter.target, version: VERSION });
-        assert_eq!(rows.draw(4).unwrap(), [drawn]);
+        assert_eq!(rows.draw(8).unwrap(), [drawn]);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Ranks, and where histories part, beyond the few seals that the branch model reaches.
 
-use crate::fixtures::{CHARTER, chunks, closing, sealed, skipping};
+use crate::fixtures::{CHARTER, chunks, closing, sealed, skipping, views_after};
 use crate::*;
 
 /// `count` more epochs: the first in a round of this term, and the rest in inherited ones.
@@ -8,12 +8,8 @@ fn grow(from: &Seal, term: u32, count: u64) -> Seal {
     (0..count).fold(from.clone(), |tip, at| sealed(closing(&tip, if at == 0 { term } else { 0 }, &chunks(1.0))))
 }
 
-/// Each view change is anchored before the next, so the first are forgotten.
 fn change_view_often(from: &Seal) -> Seal {
-    (0..20).fold(from.clone(), |tip, _| {
-        let body = closing(&tip, 9, &chunks(1.0));
-        sealed(Body { lineage: body.lineage.clone().trimmed_to(tip.rank()), ..body })
-    })
+    views_after(from).pop().unwrap()
 }
 
 fn discarded(ours: &Seal, theirs: &Seal) -> u64 {
@@ -51,35 +47,52 @@ fn a_parting_that_has_been_forgotten_is_never_overcounted() {
     assert!((1..=20).contains(&discarded(&theirs, &grow(&trunk(), 0, 30))));
 }
 
-/// How many updates of `ours` are known to be kept, once the winner has had these floors and then changed view often.
-fn kept_after(floors: &[&Seal], ours: &Seal) -> Option<u64> {
-    let (winner, genesis) = (change_view_often(floors[floors.len() - 1]), AnchorBody::genesis(&CHARTER));
+/// What a peer at `ours` makes of a winner that has had these floors, and then changed view often: how many of its updates
+/// are kept, at most by the floors, and exactly once it has fetched the seals between.
+fn kept_after(floors: &[&Seal], ours: &Seal) -> (Option<u64>, u64) {
+    let views = views_after(floors[floors.len() - 1]);
+    let (winner, genesis) = (&views[views.len() - 1], AnchorBody::genesis(&CHARTER));
     let trail = floors.iter().fold(genesis.trail.clone(), |trail, floor| trail.and(floor.rank()));
     let anchor = AnchorBody { floor: winner.checkpoint(), head: winner.rank(), trail, ..genesis };
-    anchor.kept_after_long_parting(ours.rank(), &ours.lineage, &winner)
+    let at_most = anchor.kept_after_long_parting(ours.rank(), &ours.lineage, winner);
+    let own = (1..=at_most.unwrap_or(ours.closed)).map(|closed| {
+        let branch = ours.lineage.branch_of(closed).unwrap();
+        (Rank { closed, epoch: Epoch(closed), branch, ..ours.rank() }, closed)
+    });
+    let mut unproved = Unproved::default();
+    unproved.insert(own.collect(), winner);
+    // A seal of another history proves nothing.
+    assert!(unproved.judge(&grow(ours, 7, 1)).iter().all(Vec::is_empty));
+    let kept = views.iter().rev().flat_map(|seal| unproved.judge(seal).into_iter().next().unwrap()).max().unwrap();
+    assert_eq!(unproved.ranks().count(), 0);
+    (at_most, kept)
 }
 
 #[test]
-fn the_floors_show_a_parting_that_the_lineage_has_forgotten() {
+fn the_floors_show_a_parting_that_the_lineage_has_forgotten_and_the_seals_between_show_where() {
     let alone = grow(&trunk(), 1, 4);
-    assert_eq!(kept_after(&[&grow(&trunk(), 0, 30)], &alone), Some(5));
-    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 3)], &alone), Some(5));
-    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 1)], &grow(&trunk(), 0, 4)), Some(5));
+    assert_eq!(kept_after(&[&grow(&trunk(), 0, 30)], &alone), (Some(5), 5));
+    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 3)], &alone), (Some(7), 5));
+    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 1)], &grow(&trunk(), 0, 4)), (Some(5), 5));
 }
 
 #[test]
 fn a_peer_that_was_only_away_loses_nothing_though_no_floor_was_on_its_branch() {
     let away = grow(&trunk(), 1, 4);
-    assert_eq!(kept_after(&[&trunk(), &grow(&away, 0, 3)], &away), None);
-    assert_eq!(kept_after(&[&trunk(), &grow(&away, 2, 1)], &away), None);
+    assert_eq!(kept_after(&[&trunk(), &grow(&away, 0, 3)], &away), (None, 9));
+    assert_eq!(kept_after(&[&trunk(), &grow(&away, 2, 1)], &away), (None, 9));
+}
+
+#[test]
+fn nor_does_it_lose_the_start_of_its_branch_if_the_winners_had_that_too() {
+    let shared = grow(&trunk(), 1, 2);
+    assert_eq!(kept_after(&[&trunk(), &grow(&shared, 2, 1)], &grow(&shared, 0, 4)), (Some(7), 7));
 }
 
 /// The anchor's trail is the same as for a peer that was only away.
 #[test]
-#[should_panic(expected = "known issue WRONG 591")]
 fn a_parting_shows_though_the_winners_next_branch_outlasted_the_lost_one() {
-    let kept = kept_after(&[&trunk(), &grow(&trunk(), 2, 5)], &grow(&trunk(), 1, 4));
-    assert!(kept == Some(5), "known issue WRONG 591: {kept:?}");
+    assert_eq!(kept_after(&[&trunk(), &grow(&trunk(), 2, 5)], &grow(&trunk(), 1, 4)), (None, 5));
 }
 
 #[test]

@@ -122,6 +122,21 @@ fn batches_that_were_sealed_on_an_abandoned_branch_are_dropped() {
 }
 
 #[test]
+fn so_are_those_of_a_branch_that_only_the_seals_in_a_long_gap_show_to_be_abandoned() {
+    for is_abandoned in [false, true] {
+        let mut rig = with_one_offer();
+        rig.seal(1, true);
+        rig.follow();
+        let rival = sealed(closing(&Seal::genesis(&CHARTER), 2, &chunks(7.0)));
+        let mut views = crate::fixtures::views_after(if is_abandoned { &rival } else { rig.chain.tip() });
+        rig.chain = Chain::new(views.pop().unwrap());
+        assert_eq!(rig.follow(), 0);
+        views.iter().rev().for_each(|seal| rig.training.on_earlier_seal(seal));
+        assert_eq!(rig.follow(), u64::from(is_abandoned));
+    }
+}
+
+#[test]
 fn sealed_batches_are_not_dropped_for_a_branch_whose_state_never_comes_nor_while_the_state_lags() {
     let (mut rig, genesis) = (with_one_offer(), Seal::genesis(&CHARTER));
     rig.seal(1, true);

@@ -10,6 +10,7 @@ use crate::types::chain::Chain;
 use crate::types::contribution::{Contribution, Unsound};
 use crate::types::ids::{Epoch, PeerKey};
 use crate::types::seal::{Seal, Update};
+use crate::types::unproved::{KnownFloor, Unproved};
 
 /// For so many epochs a peer waits for the seals that it has jumped over.
 const FETCHING_EPOCHS: u64 = 3;
@@ -108,7 +109,9 @@ pub(crate) struct Unsealed {
     /// The seals that are not yet final, with how many of its batches each has.
     sealed: Vec<(Rank, usize)>,
     /// The last seal whose state was held.
-    sealed_on: Option<(Rank, Lineage)>,
+    sealed_on: Option<(Rank, Lineage, KnownFloor)>,
+    /// Those from before a gap that may be on a branch which it has left.
+    unproved: Unproved<usize>,
 }
 
 struct Waiting {
@@ -185,21 +188,34 @@ impl Unsealed {
     /// Counts the batches that were sealed, and that the state which is `held` lacks. The chain's tip would not do, since
     /// one whose state never comes is given up.
     pub fn count_lost(&mut self, anchor: &AnchorBody, held: &Seal, drops: &mut Drops) {
-        if self.sealed_on.as_ref().is_none_or(|(last, _)| *last != held.rank()) {
+        if self.sealed_on.as_ref().is_none_or(|(last, ..)| *last != held.rank()) {
             self.count_long_abandoned(anchor, held, drops);
             self.count_abandoned(held, drops);
         }
     }
 
-    /// As [`count_abandoned`](Self::count_abandoned), for a parting so long ago that only the anchor remembers it.
+    /// As [`count_abandoned`](Self::count_abandoned), for a parting so long ago that the lineage has forgotten it.
     fn count_long_abandoned(&mut self, anchor: &AnchorBody, tip: &Seal, drops: &mut Drops) {
-        if let Some((old, lineage)) = self.sealed_on.replace((tip.rank(), tip.lineage.clone()))
-            && old.rollback == tip.rank().rollback
-            && let Some(kept) = anchor.kept_after_long_parting(old, &lineage, tip)
-        {
+        let before = self.sealed_on.replace((tip.rank(), tip.lineage.clone(), KnownFloor::of(tip)));
+        let Some((old, lineage, floor)) = before.filter(|(old, ..)| old.rollback == tip.rank().rollback) else {
+            return;
+        };
+        if let Some(kept) = anchor.kept_after_long_parting(old, &lineage, tip) {
             let left = self.sealed.extract_if(.., |(seal, _)| seal.closed > kept);
             left.flat_map(|(_, batches)| 0..batches).for_each(|_| drops.count(DropReason::MissedEpoch));
         }
+        if lineage.last_shared(old, tip.rank(), &tip.lineage).is_some() {
+            return;
+        }
+        let is_forgotten = |seal: Rank| seal.epoch <= old.epoch && !tip.lineage.reaches_back_to(seal.epoch);
+        let unproved = self.sealed.extract_if(.., |(seal, _)| is_forgotten(*seal) && !floor.proves(*seal, tip, anchor));
+        self.unproved.insert(unproved.collect(), tip);
+    }
+
+    /// Counts the batches that a seal from a gap shows to be on a branch which it has left.
+    pub fn on_earlier_seal(&mut self, seal: &Seal, drops: &mut Drops) {
+        let [_, lost] = self.unproved.judge(seal);
+        (0..lost.into_iter().sum()).for_each(|_: usize| drops.count(DropReason::MissedEpoch));
     }
 
     /// Counts the batches that were sealed on a branch which it has left, unless the organiser has undone that.

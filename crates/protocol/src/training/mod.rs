@@ -262,6 +262,11 @@ impl Training {
         self.unsealed.count_lost(cx.anchors.newest(), held, &mut self.batches_dropped);
     }
 
+    /// The same for those that a seal from a gap in its log shows to be lost.
+    pub fn on_earlier_seal(&mut self, seal: &Seal) {
+        self.unsealed.on_earlier_seal(seal, &mut self.batches_dropped);
+    }
+
     fn gather(&mut self, cx: &mut Context, accumulator: AccumulatorId, sum: Contribution) -> (JobId, Contribution) {
         self.cut_at = cx.now;
         (cx.run(Work::Gather { accumulator, contribution: sum.clone(), charter: cx.charter.clone() }), sum)

@@ -24,4 +24,5 @@ pub(crate) mod roster;
 pub(crate) mod seal;
 pub(crate) mod time;
 pub(crate) mod timing;
+pub(crate) mod unproved;
 pub(crate) mod weight;

@@ -81,6 +81,15 @@ pub enum Action {
     },
     /// Append a seal to the chain on disk. After a change of branch, epochs may repeat.
     Log(Seal),
+    /// The same for one that it was said to [lack](crate::Event::LogGaps).
+    LogEarlier(Seal),
+    /// Look for a seal in that chain, and raise [`LogSearched`](crate::Event::LogSearched).
+    SearchLog {
+        /// Who has asked for it.
+        peer: PeerId,
+        /// Its hash.
+        seal: Hash,
+    },
     /// Delete the stored state of the seal with this hash, after any earlier `Store` has ended.
     Delete(Hash),
     /// The same for a stored update.

@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use swarmstep_tensor::Hash;
+
 use super::action::JobId;
 use super::message::Message;
 use super::start::StoredState;
@@ -73,6 +75,15 @@ pub enum Event {
         updates: Vec<UncheckedSeal>,
         /// The highest epoch among those that still cannot be read.
         unreadable: Option<Epoch>,
+    },
+    /// The seals that the [log](crate::Action::Log) should have and lacks, though it has their children, newest first.
+    LogGaps(Vec<Hash>),
+    /// A [`SearchLog`](crate::Action::SearchLog) has ended.
+    LogSearched {
+        /// For whom.
+        peer: PeerId,
+        /// The seal, if the log has it.
+        seal: Option<UncheckedSeal>,
     },
     /// How much room the disk has, if it says. A driver raises this just before each [`List`](crate::Work::List) ends.
     Space(Option<Space>),

@@ -97,6 +97,8 @@ pub(crate) struct RoundLeader {
     keepers: Option<Keepers>,
     /// The update that each decider last said it had rehearsed, and the state that it got.
     pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
+    /// Whether a sole decider's checker is getting on with its download of the draft.
+    pub awaits_checker: bool,
     stragglers: Stragglers,
     /// As last told to the user.
     noted_hold: Option<Hold>,
@@ -142,6 +144,7 @@ impl RoundLeader {
             sum: Sum::new(cx, seat, layout),
             keepers: None,
             rehearsals: BTreeMap::new(),
+            awaits_checker: false,
             stragglers: Stragglers::new(cx, plan, parent),
             noted_hold: None,
             distant_at: cx.now,
@@ -418,7 +421,7 @@ impl RoundLeader {
         }
         // A count that is still filling up would make the round look smaller than it is.
         let presumed = if self.tenure.is_early(cx) { plan.roster.0.len() } else { 0 };
-        (quorate && !wedged).then(|| self.register.peers().max(presumed) as u32)
+        (quorate && (!wedged || self.awaits_checker)).then(|| self.register.peers().max(presumed) as u32)
     }
 
     /// Those present who stand next in line for this key.

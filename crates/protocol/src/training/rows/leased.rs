@@ -15,8 +15,13 @@ use crate::types::seal::{Leases, Seal, seats_by_key};
 /// So many stretches that were drawn and never computed are remembered in a pass.
 const MOST_DRAWN: usize = 1 << 16;
 
+/// What a peer has offered before a restart may still count in so many epochs.
+const OPEN_EPOCHS: u64 = 2;
+
 pub(super) struct Leased {
     count: u64,
+    /// Whether it has had a lease in this life.
+    has_begun: bool,
     /// That of the newest seal.
     sealed: Epoch,
     /// The unused ids of each open pass, by its number. After those comes the next, in which all are unused.
@@ -38,17 +43,35 @@ pub(super) struct Leased {
 impl Leased {
     pub fn new(count: u64) -> Self {
         let (unused, drawn, own, unsealed, tries) = Default::default();
-        Self { count, sealed: Epoch(0), unused, drawn, own, next_own: 0, elsewhere: None, unsealed, tries }
+        Self {
+            count,
+            has_begun: false,
+            sealed: Epoch(0),
+            unused,
+            drawn,
+            own,
+            next_own: 0,
+            elsewhere: None,
+            unsealed,
+            tries,
+        }
     }
 
     /// Goes by these leases from now on. They are a seal's, or those of a later round on it that has this roster.
     pub fn follow(&mut self, seal: &Seal, leases: &Leases, roster: &Roster, own: Option<PeerKey>) {
         let seat = own.and_then(|own| seats_by_key(roster).remove(&own));
-        self.unused = BTreeMap::from([(leases.pass() + 1, RangeSet::from_iter([0..self.count]))]);
+        self.unused = BTreeMap::from([(leases.pass() + 1, std::iter::once(0..self.count).collect())]);
         (self.sealed, self.own, self.next_own) = (seal.epoch, Vec::new(), 0);
         for (pass, holder, ids) in leases.unused() {
             self.own.extend((seat.is_some() && holder == seat).then(|| (pass, ids.clone())));
             self.unused.entry(pass).or_default().insert(ids);
+        }
+        if let (Some(seat), Some((pass, ids)), false) = (seat, self.own.first().cloned(), self.has_begun) {
+            // Its last life may have offered the first of them, so it leaves those until that is known.
+            let offered = ids.start..ids.end.min(ids.start.saturating_add(leases.rows_in(seat, OPEN_EPOCHS).max(1)));
+            self.drawn.entry(pass).or_default().insert(offered.clone());
+            self.on_computed(Epoch(seal.epoch.0 + OPEN_EPOCHS), &[offered]);
+            self.has_begun = true;
         }
         // Whether these have counted or not, the leases now say all about them.
         while let Some((_, ids)) = self.unsealed.pop_front_if(|(tag, _)| *tag <= seal.epoch) {

@@ -276,7 +276,7 @@ impl AnchorBody {
         }
     }
 
-    /// How many of the updates of `tip`, which has this `lineage`, the `winner` keeps. `None` unless it has lost some and
+    /// How many of the updates of `tip`, which has this `lineage`, the `winner` keeps at most. `None` unless it has lost some and
     /// only the floors can tell, since the two lineages no longer have a branch in common.
     pub fn kept_after_long_parting(&self, tip: Rank, lineage: &Lineage, winner: &Seal) -> Option<u64> {
         let is_forgotten = lineage.last_shared(tip, winner.rank(), &winner.lineage).is_none();

@@ -66,8 +66,7 @@ impl Trail {
         Some(Self([&self.0[..at], &[Stretch { last, ..end }]].concat()))
     }
 
-    /// If the floors up to `floor`, whose trail this is, show that `tip` has left them: how many of its updates are kept.
-    /// The branch on which it missed a floor is taken to be lost as a whole, unless that had a floor too.
+    /// If the floors up to `floor`, whose trail this is, show that `tip` has left them: how many of its updates are kept, at most.
     pub(crate) fn kept_of(&self, floor: Rank, tip: Rank, lineage: &Lineage) -> Option<u64> {
         let (branches, stretches) = (lineage.branches(), self.0.iter().copied().chain([Stretch::up_to(floor)]));
         let kept = |stretch: Stretch| {
@@ -75,11 +74,10 @@ impl Trail {
                 return branches.get(at + 1).filter(|next| next.from_epoch < stretch.last).map(|next| next.from_closed);
             }
             let then = branches.iter().rfind(|branch| branch.from_epoch < stretch.last)?;
-            let had_floor = stretches.clone().any(|other| other.is_on(then));
-            let since = if had_floor { stretch.last.0 - then.from_epoch.0 - 1 } else { 0 };
+            let since = stretch.last.0 - then.from_epoch.0 - 1;
             (then.round.is_some() && stretch.last <= tip.epoch).then(|| then.from_closed.saturating_add(since))
         };
-        stretches.clone().filter_map(kept).min()
+        stretches.filter_map(kept).min()
     }
 
     /// True if `floor`, whose trail this is, descends from `seal`. False if that was never a floor before it. `None` if

@@ -157,6 +157,11 @@ impl Leases {
         self.pass
     }
 
+    /// About how many rows a member uses in so many epochs.
+    pub(crate) fn rows_in(&self, seat: Seat, epochs: u64) -> u64 {
+        (self.paces[seat.0 as usize] * epochs).div_ceil(PACE_PARTS)
+    }
+
     /// Each stretch of unused ids, after its pass and its holder. A holder's come in the order in which it is to use them.
     pub(crate) fn unused(&self) -> impl Iterator<Item = (u64, Option<Seat>, Range<u64>)> {
         let passes = [self.pass - 1, self.pass].into_iter().zip(&self.unused);

@@ -213,6 +213,11 @@ impl UncheckedProposal {
         *self.0.hash.get_or_init(|| Hash::of_value("seal", &self.0.body))
     }
 
+    /// The epoch and the parent that it claims.
+    pub fn epoch_and_parent(&self) -> (Epoch, Hash) {
+        (self.0.body.epoch, self.0.body.parent)
+    }
+
     /// The oldest format of a folder that can hold it. Weights and courses came with 5, and leases with 8.
     pub fn folder_format(&self) -> u32 {
         let Body { update, eras: Eras { course, leases, .. }, .. } = &self.0.body;

@@ -47,6 +47,8 @@ pub enum RoundMessage {
     Census(Census),
     /// Goes ahead of each brief to a group that has sent one: what all the groups' come to.
     Standard(Option<Standard>),
+    /// A sole decider's checker lacks so many chunks before it can take the draft's step. Since version 3003.
+    Fetching(u64),
 }
 
 /// See [`RoundMessage::Keeping`].
