@@ -18,7 +18,7 @@ So a batch travels with its ids, nothing is accumulated, and the loop never sees
 The swap keeps the shapes, the seed and each row's place, so dropout cancels. A failure is tried again with dropout, attention and BatchNorm layers out of training mode.
 The tolerance is 0.5%, and four times that for a loss that has passed before or matches the reference. Only the organiser can loosen it, with `batch_size` or `loss_tolerance`.
 
-A trial is the first four. There are three at the start, or one beside the reference. The next comes after 200 times as long as the last took, and at once if a hook is added or the keys are amended.
+A trial is the first four. There are three at the start, or one beside the reference. The next comes after 400 times as long as the last took, and at once if a hook is added or the keys are amended.
 
 ## The gaps that a prototype left
 

@@ -9,13 +9,22 @@ import copy
 import itertools
 from contextlib import closing
 
+import lightning
 import numpy as np
 import pytest
 import swarmstep
 import torch
+import transformers
 from losses import FAULTY, ROWS, SOUND, counted
+from runs import ON_LOOPBACK
+from swarmstep.frameworks.lightning import Trainer as LightningTrainer
+from swarmstep.frameworks.transformers import Trainer
 from swarmstep.training import probe, reference
 from swarmstep.training.learner import Learner
+from test_users_parts import programs  # noqa: F401
+from torch.utils.data import DataLoader
+
+pytestmark = [pytest.mark.usefixtures("programs"), pytest.mark.filterwarnings("ignore:.*clip")]
 
 RATE, EPOCHS = 0.05, 2
 EXACT, TOLERANCE = 2e-4, 0.005
@@ -53,6 +62,8 @@ class Play:
             self.keys["fingerprint"] = "rows.json"
         sgd = f'[optimizer]\nkind = "sgd"\nlr = {RATE}\n'
         office.init(built(loop), sgd, rows=ROWS, target_samples=48, codec="f32", **self.keys)
+        if loop.driver != "plain":
+            return self.drive()
         self.optimizer = office.first(self.model)
         self.note_state()
         volunteers = [self.volunteer(loop.loss, loop.sizes[0]), self.volunteer(loop.other or loop.loss, loop.sizes[1])]
@@ -63,6 +74,46 @@ class Play:
                 return
             if who and loop.body:
                 loop.body(self.model)
+
+    def drive(self):
+        """The framework is the only volunteer. It accumulates three batches, and would clip them."""
+        loop, size = self.loop, self.loop.sizes[1]
+        joining = {"peer": ON_LOOPBACK | {"folder": self.office.first_folder}, "until_epoch": EPOCHS}
+
+        def note_state():
+            self.optimizer = trainer.swarm
+            self.note_state()
+
+        class Module(lightning.LightningModule):
+            def training_step(self, batch):
+                return self.inner(**batch).loss
+
+            def configure_optimizers(self):
+                return torch.optim.AdamW(self.parameters(), lr=0.1)
+
+        class OwnStep(Trainer):
+            def training_step(self, *arguments):
+                return super().training_step(*arguments)
+
+        self.model.register_forward_pre_hook(lambda *_: note_state())
+        self.office.cleanup.callback(lambda: self.optimizer and self.optimizer.close())
+        if loop.driver == "lightning":
+            (module := Module()).inner = self.model
+            quiet = {"logger": False, "enable_checkpointing": False, "enable_progress_bar": False}
+            trainer = LightningTrainer(
+                accumulate_grad_batches=3, gradient_clip_val=0.01, accelerator="cpu", **quiet, **joining
+            )
+            trainer.fit(module, DataLoader(loop.data, size, collate_fn=loop.collate))
+        else:
+            sizes = {"per_device_train_batch_size": size, "gradient_accumulation_steps": 3, "max_grad_norm": 0.01}
+            settings = transformers.TrainingArguments(
+                self.office.folder / "out", **sizes, use_cpu=True, save_strategy="no"
+            )
+            trainer = (OwnStep if loop.driver == "own step" else Trainer)(
+                self.model, settings, loop.collate, loop.data, **joining
+            )
+            trainer.train()
+        note_state()
 
     def volunteer(self, loss, size):
         loop, last = self.loop, []
@@ -99,9 +150,10 @@ class Play:
             if "linear hook" not in loop.name:
                 ours[it.name]._backward_hooks = None
         ids = [at for one in seal.contributions for at in one.ids]
-        batches = [self.batches[at] for at in ids if at in self.batches]
-        assert sum(size for size, *_ in batches) == seal.samples
-        if not loop.replays:
+        if loop.replays:
+            batches = [self.batches[at] for at in ids if at in self.batches]
+            assert sum(size for size, *_ in batches) == seal.samples
+        else:
             whole = loop.collate([loop.data[at] for at in self.optimizer.rows_of(ids)])
             batches = [(len(ids), torch.get_rng_state(), np.random.get_state(), whole)]
         due, total, scale = np.zeros(len(before)), 0.0, min(loop.scale, 4096.0)
@@ -120,7 +172,7 @@ class Play:
 
 
 def each_of(loops):
-    return pytest.mark.parametrize("loop", [it for it in loops if it.driver == "plain"], ids=lambda it: it.name)
+    return pytest.mark.parametrize("loop", list(loops), ids=lambda it: it.name)
 
 
 FALSELY_REFUSED = "noise from a generator of its own"

@@ -1,9 +1,13 @@
 """Notices that parameters are not what was loaded into them, however they were written. See journal/minimize.md."""
 
 from collections.abc import Sequence
+from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
+
+from . import devices
 
 ROW_WORDS = 512
 """So many words of a large tensor are added up. A change that only moves values within such a row is not seen."""
@@ -19,25 +23,32 @@ class Checksums:
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         self._tensors = tensors
         self.note_move()
-        self._first = self._current()
+        self._first, self._first_on_host = self._current(), b"".join(self._on_host)
 
     def note_move(self) -> None:
         """A tensor has been given other memory."""
         self._groups: dict[tuple[torch.device, torch.dtype], tuple[list[Tensor], list[Tensor]]] = {}
         self._opaque: list[Tensor] = []
+        self._on_host: list[Any] = []
         for tensor in self._tensors:
             if (words := _words(tensor.detach())) is None:
                 self._opaque.append(tensor)
                 continue
-            copied, added = self._groups.setdefault((words.device, words.dtype), ([], []))
             whole = len(words) - len(words) % ROW_WORDS if len(words) > COPIED_WORDS else 0
-            copied += [words[whole:]] if whole < len(words) else []
-            added += [words[:whole].view(-1, ROW_WORDS)] if whole else []
+            rest = [words[whole:]] if whole < len(words) else []
+            if isinstance(devices.at(words.device), devices.Processor):
+                # Joining bytes takes a tenth of the time of joining tensors.
+                self._on_host += [np.from_dlpack(it).data for it in rest]
+                rest = []
+            if rest or whole:
+                copied, added = self._groups.setdefault((words.device, words.dtype), ([], []))
+                copied += rest
+                added += [words[:whole].view(-1, ROW_WORDS)] if whole else []
 
     def differ(self, card: torch.device | None = None) -> Tensor | bool:
         """The answer is left on the `card`, so that the host does not wait for it."""
         flags = []
-        if len(current := self._current()) != len(self._first):
+        if b"".join(self._on_host) != self._first_on_host or len(current := self._current()) != len(self._first):
             return True
         for now, first in zip(current, self._first, strict=True):
             if (now.device, now.dtype, now.shape) != (first.device, first.dtype, first.shape):
@@ -51,7 +62,7 @@ class Checksums:
     def _current(self) -> list[Tensor]:
         groups = self._groups.items()
         sums = [torch.cat([*copied, *(it.sum(1, dtype=kind) for it in added)]) for (_, kind), (copied, added) in groups]
-        return sums + [it.detach().to_dense().float().sum().reshape(1).view(torch.int32) for it in self._opaque]
+        return sums + [it.detach().to_dense().float().view(torch.int32).sum().reshape(1) for it in self._opaque]
 
 
 def _words(tensor: Tensor) -> Tensor | None:

@@ -1,7 +1,6 @@
 """The user's module as this peer's copy of a run's model: loading states into it, and reading its gradients."""
 
 import warnings
-from itertools import chain
 
 import torch
 from torch import nn
@@ -14,6 +13,7 @@ from . import base, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
 from .checksums import Checksums
 from .inventory import Inventory, Slot, real_view, refuse_shards, slots_of
+from .structure import Members, Places
 from .unshared import UnsharedBuffers, extra_places, saved_places
 
 _LISTS_BUFFERS = 3003
@@ -34,9 +34,10 @@ class LocalModel:
             for tensors in (run.tensors, run.averaged, run.fixed)
         )
         self._parameters = self._current_parameters()
-        self._note_members()
+        self._members = Members(model)
         self._buffer_places = set(saved_places(model).values())
         self._trained = [(tensor, slots[0].tensor) for tensor, slots in trained]
+        self._with_gradients = [ours for _, ours in self._trained]
         self._frozen = [(tensor, slots[0].tensor) for tensor, slots in fixed if slots[0].kind == "parameter"]
         self._loaded_once = [(tensor, slot) for tensor, slots in fixed for slot in slots if slot.kind != "parameter"]
         for slots in found.slots.values():
@@ -47,7 +48,7 @@ class LocalModel:
         self._unshared = UnsharedBuffers({})
         self._base = found.base
         self._compared = [ours for _, ours in self._trained + self._frozen] + found.base
-        self._places = self._current_places()
+        self._places = Places(self._compared)
         self._is_loaded = False
         self._trained_sums = self._frozen_sums = Checksums([])
         self.has_stale_frozen = True
@@ -144,8 +145,7 @@ class LocalModel:
 
     def check_members(self) -> None:
         """Raises if a parameter has been replaced or resized. It would never be loaded, nor its gradient be read."""
-        # A walk through the modules takes milliseconds, so it is made only if one of them has other members.
-        if list(map(id, self._current_members())) != self._member_ids:
+        if not self._members.are_same():
             self._refuse_other_members()
         self._check_places()
 
@@ -153,7 +153,7 @@ class LocalModel:
         """The same, and notes what has been made of the buffers. With a `card`, `finds_edits` must do that."""
         self.check_members()
         self._warn_of_unfrozen()
-        if card is None:
+        if card is None and self._averaged_places:
             self._averaged.read_batch()
             if self._run.first_version >= _LISTS_BUFFERS:
                 self._averaged.refuse_unlisted()
@@ -167,7 +167,7 @@ class LocalModel:
     def moving(self) -> list[Slot]:
         """The tensors that a batch may change, and that are known to be state."""
         averaged = {(id(module), key) for module, key in self._averaged_places}
-        every = (it for module in self._modules for it in slots_of(module))
+        every = (it for module in self._members.modules for it in slots_of(module))
         return [it for it in every if it.kind == "buffer" or (id(it.owner), it.key) in averaged]
 
     @property
@@ -179,9 +179,7 @@ class LocalModel:
 
     def count_hooks(self) -> int:
         """Those that could edit a gradient."""
-        hooks = [it._backward_hooks for _, it in self._trained if it._backward_hooks]
-        hooks += [it._post_accumulate_grad_hooks for _, it in self._trained if it._post_accumulate_grad_hooks]
-        return sum(map(len, hooks)) + sum(len(it._backward_hooks) + len(it._backward_pre_hooks) for it in self._modules)
+        return self._members.count_hooks(self._with_gradients)
 
     def gradient(self) -> list[devices.Part]:
         """The batch's gradient where it was computed. Empty if no parameter has a gradient.
@@ -222,12 +220,11 @@ class LocalModel:
 
     def _check_places(self) -> None:
         """`.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours."""
-        if (places := self._current_places()) == self._places:
+        if not (moved := self._places.moved()):
             return
         matching.match_again(self._trained + self._frozen, self._run)
-        moved = zip(self._trained + self._frozen, places, self._places, strict=False)
-        memory.make_writable(ours for (_, ours), place, before in moved if place != before)
-        self._places = self._current_places()
+        memory.make_writable(moved)
+        self._places = Places(self._compared)
         self._trained_sums.note_move()
         self._frozen_sums.note_move()
         self._note_devices()
@@ -249,18 +246,7 @@ class LocalModel:
                 "its own and an export none: fill it before save_weights and before the Optimizer, as by running one "
                 "batch. If it is only a cache, register it with persistent=False"
             )
-        self._note_members()
-
-    def _note_members(self) -> None:
-        self._modules = list(self.model.modules())
-        # They are kept, so that no other object gets one's id.
-        self._members = self._current_members()
-        self._member_ids = list(map(id, self._members))
-
-    def _current_members(self) -> list[object]:
-        tables = [table for it in self._modules for table in (it._parameters, it._modules) if table]
-        buffers = [key for it in self._modules for key, buffer in it._buffers.items() if buffer is not None]
-        return [*chain.from_iterable(item for table in tables for item in table.items()), *buffers]
+        self._members = Members(self.model)
 
     def _current_parameters(self) -> list[tuple[int, str]]:
         """Each one's id, and the last part of its name, which no wrapper changes."""
@@ -269,12 +255,6 @@ class LocalModel:
 
     def _current_kinds(self) -> set[tuple[torch.dtype, torch.device]]:
         return {(it.dtype, it.device) for it in self._compared}
-
-    def _current_places(self) -> list[tuple[object, ...]]:
-        return [
-            (ours.shape, ours.stride(), ours.data_ptr()) if ours.layout == torch.strided else (ours.shape,)
-            for ours in self._compared
-        ]
 
 
 def _follows_from_config(slot: Slot) -> bool:

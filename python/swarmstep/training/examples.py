@@ -32,7 +32,9 @@ class Examples:
         return fetch(self.data, chance.choices(range(len(self.data)), k=count))
 
     def pick_odd(self, most: int) -> list[Any]:
-        return fetch(self.data, chance.sample(self.odd, min(most, len(self.odd)))) if self.odd and most else []
+        """The first two, which are the shortest and the longest if lengths differ, and some of the others."""
+        others = chance.sample(self.odd[2:], chance.randint(0, min(max(most - 2, 0), len(self.odd[2:]))))
+        return fetch(self.data, self.odd[:2] + others) if self.odd else []
 
     def find_odd(self, probe: Probe, most_rows: int, most_s: float) -> None:
         """Looks through so many rows, or for so long, for those with the least and the most of each measure."""

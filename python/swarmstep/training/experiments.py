@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from ..errors import LossError
 from .examples import Examples, sizes
-from .probe import Gradient, Probe, Void, at_rest, chance, eager, new_seed
+from .probe import Gradient, Probe, Void, at_rest, eager, new_seed
 
 TOLERANCE = 0.005
 """The share by which a gradient may depend on how rows fall into batches, unless the run has a `loss_tolerance`."""
@@ -26,7 +26,7 @@ GRADIENT_PER_VALUE = 50
 """A wrong count moved distilgpt2's gradient about so much further than its loss."""
 SEEDS = 16
 """Noise that follows a batch's shape is averaged over so many."""
-MOST_VOID = 200
+MOST_VOID, TRIES_WITH_ODD_ROWS = 200, 4
 SMALL_BATCH = 8
 """One odd row stands out in a batch of this size."""
 LEAST_DRIFT = 1e-5
@@ -101,8 +101,9 @@ class Experiments:
 
     def _until_shown(self, size: int, experiment: Experiment, again: Experiment) -> None:
         """Rows must fail twice, the second time with another seed and with some layers at rest."""
-        for _ in range(MOST_VOID):
-            arranged = self._arrange(size)
+        for attempt in range(MOST_VOID):
+            # The odd rows may be what the loss leaves out.
+            arranged = self._arrange(size, self.examples.pick_odd(size // 2) if attempt < TRIES_WITH_ODD_ROWS else [])
             with suppress(Void):
                 try:
                     return experiment(*arranged)
@@ -115,10 +116,9 @@ class Experiments:
             "check the data, and whether the run has diverged. Filter unwanted rows out of the data set"
         )
 
-    def _arrange(self, size: int) -> tuple[Rows, list[Rows]]:
-        """Rows that are in every batch, and four halves. Those are the longest, so that all are padded alike."""
-        odd = self.examples.pick_odd(chance.randint(1, max(size // 2, 1)))
-        rows = odd + self.examples.pick(2 * size + 8)
+    def _arrange(self, size: int, odd: Rows) -> tuple[Rows, list[Rows]]:
+        """The longest rows, which are in every batch so that all are padded alike, and four halves."""
+        rows = [*odd, *self.examples.pick(2 * size + 8)]
         with self.probe.seeded(new_seed()):
             measures = [sizes(self.probe.collate([it, it])) for it in rows]
         longest = {int(np.argmax(it)) for it in zip(*measures, strict=False) if len(set(it)) > 1}

@@ -29,7 +29,7 @@ FIRST_TRIALS = 3
 SCANNED_ROWS, SCAN_S = 512, 2.0
 LENIENCY = 4.0
 """For a loss that has passed a stricter check: the organiser's, or the one at the start."""
-TIME_PER_TRIAL = 200
+TIME_PER_TRIAL = 400
 """The next trial comes after so many times as long as the last one took."""
 
 

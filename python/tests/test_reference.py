@@ -1,0 +1,146 @@
+"""A volunteer whose loss is not the organiser's is refused, and one whose arithmetic only differs is not."""
+
+import copy
+import json
+
+import pytest
+import swarmstep
+import torch
+from losses import (
+    IMAGES,
+    PACKED,
+    POINTS,
+    RARELY_SHORT,
+    ROWS,
+    TEXTS,
+    bare,
+    causal,
+    classes,
+    cnn,
+    contrastive,
+    counted,
+    diffusion,
+    gpt2,
+    llama,
+    lora,
+    mixtral,
+    mlp,
+    pad,
+)
+from runs import command, wait_until
+from swarmstep.training import probe, reference
+from torch import nn
+
+pytestmark = pytest.mark.filterwarnings("error:the loss was not compared")
+
+NOT_THEIRS = "not the organiser's loss"
+
+
+@pytest.fixture(autouse=True)
+def a_brief_organiser(monkeypatch):
+    probe.chance.seed(0)
+    monkeypatch.setattr(reference, "TRIALS", 1)
+
+
+def begin(office, model, loss, data, collate=None, described=None, **keys):
+    swarmstep.save_fingerprint(data, office.folder / "rows.json", model=described or model, loss=loss, collate=collate)
+    office.init(model, rows=ROWS, fingerprint="rows.json", **keys)
+
+
+def smoothed(share):
+    def loss(model, batch):
+        scores = model(batch["input_ids"], attention_mask=batch["attention_mask"]).logits[:, :-1].float().mT
+        labels = batch["labels"][:, 1:]
+        return nn.functional.cross_entropy(scores, labels, label_smoothing=share), (labels != -100).sum()
+
+    return loss
+
+
+def test_the_organisers_model_and_generator_are_left_as_they_were(office):
+    model = cnn().eval()
+    before, state = copy.deepcopy(model.state_dict()), torch.get_rng_state()
+    swarmstep.save_fingerprint(IMAGES, office.folder / "rows.json", model=model, loss=counted(classes))
+    torch.testing.assert_close(model.state_dict(), before, atol=0, rtol=0)
+    assert torch.equal(torch.get_rng_state(), state) and not any(it.training for it in model.modules())
+    assert all(it.grad is None for it in model.parameters())
+
+
+def test_a_faulty_loss_gets_no_fingerprint_and_half_of_the_arguments_will_not_do(office):
+    path = office.folder / "rows.json"
+    with pytest.raises(swarmstep.LossError):
+        swarmstep.save_fingerprint(RARELY_SHORT, path, model=llama(), loss=counted(bare), collate=pad)
+    with pytest.raises(TypeError, match="both"):
+        swarmstep.save_fingerprint(PACKED, path, loss=causal)
+    assert not path.exists()
+
+
+def test_it_has_a_rare_short_row_among_its_few(office):
+    begin(office, llama(), causal, RARELY_SHORT, pad)
+    noted = json.loads((office.folder / "rows.json").read_text())["loss"]
+    assert any(len(RARELY_SHORT[row]) == 3 for batch in noted["batches"] for row in batch)
+
+
+@pytest.mark.parametrize("build", [llama, gpt2, lora, mixtral])
+def test_a_later_volunteer_may_wrap_the_model_and_compute_in_bfloat16_but_not_smooth_its_labels(office, build):
+    begin(office, model := build(), causal, TEXTS, pad)
+    optimizer = office.first(nn.ModuleDict({"inner": model}))
+    for cast, share in [(nn.Module.float, 0.02), (nn.Module.bfloat16, 0.1)]:
+        cast(model)
+        before = optimizer.epoch
+        next(optimizer.minimize(lambda it, batch: causal(it["inner"], batch), TEXTS, 16, collate=pad))
+        assert optimizer.epoch > before
+        with pytest.raises(swarmstep.LossError, match=NOT_THEIRS):
+            optimizer.minimize(lambda it, batch, loss=smoothed(share): loss(it["inner"], batch), TEXTS, 4, collate=pad)  # noqa: B008
+
+
+def test_a_loss_with_noise_is_compared_by_its_means(office):
+    begin(office, model := mlp(), counted(diffusion), POINTS)
+    optimizer = office.first(model)
+    optimizer.minimize(counted(diffusion), POINTS, 4)
+    with pytest.raises(swarmstep.LossError, match=NOT_THEIRS):
+        optimizer.minimize(counted(lambda *given: diffusion(*given) / 4), POINTS, 4)
+
+
+@pytest.mark.filterwarnings("ignore:.*frozen in the run")
+def test_the_run_may_freeze_more_than_the_organisers_model_did(office):
+    begin(office, mlp(), counted(classes), POINTS, frozen=["0.*"])
+    (model := mlp())[0].requires_grad_(False)
+    next(office.first(model).minimize(counted(classes), POINTS, 4))
+    assert not model[0].weight.requires_grad
+
+
+def test_figures_that_were_made_with_other_frozen_weights_refuse_nobody(office):
+    def build():
+        (model := mlp())[0].requires_grad_(False)
+        return model
+
+    begin(office, build(), counted(classes), POINTS, described=build())
+    with pytest.warns(UserWarning, match="had other frozen weights"):
+        office.first(build()).minimize(counted(classes), POINTS, 4)
+
+
+def amend(office, optimizer, *words):
+    """Trains until that is in force."""
+    before, batches = optimizer._terms, optimizer.minimize(counted(classes), POINTS, 4)
+    command("amend", *words, "--dir", office.dir, "--peer", optimizer.address, "--yes")
+    wait_until(lambda: next(batches) is not None and optimizer._terms != before)
+    return batches
+
+
+def test_the_organiser_can_let_another_loss_in(office):
+    begin(office, model := mlp(), counted(classes), POINTS)
+    optimizer, other = office.first(model), counted(lambda *given: 2 * classes(*given))
+    with pytest.raises(swarmstep.LossError, match="raise `loss_tolerance`"):
+        optimizer.minimize(other, POINTS, 4)
+    amend(office, optimizer, "--loss-tolerance", 1)
+    next(optimizer.minimize(other, POINTS, 4))
+
+
+def test_a_batch_size_that_is_set_later_stops_loops_of_another_and_lets_rows_affect_each_other(office):
+    office.init(model := mlp(), rows=ROWS)
+    optimizer = office.first(model)
+    with pytest.raises(swarmstep.LossError, match="must set `batch_size`"):
+        optimizer.minimize(counted(contrastive), POINTS, 8)
+    with pytest.raises(swarmstep.LossError, match="batch_size must be 8"):
+        next(amend(office, optimizer, "--batch-size", 8))
+    next(optimizer.minimize(counted(contrastive), POINTS, 8))
