@@ -112,12 +112,24 @@ pub enum Mistake {
     WouldBeUndone(Epoch),
     #[error("older peers would not understand that, so nothing was signed: run `swarmstep amend --upgrade` first")]
     NeedsUpgrade,
+    #[error(
+        "until the run is upgraded, a pause that is set for a later epoch could undo an end, so nothing was signed: run \
+         `swarmstep amend --upgrade` first"
+    )]
+    EndWouldBeUndone,
     #[error("the run has those settings already, so nothing was signed")]
     NoChange,
     #[error("the schedule has decayed to 0, so the run would end again: give it a longer one too, or --decay none")]
     ScheduleIsOver,
     #[error("the run has not ended: give --end, and export it, before you close it")]
     NotEnded,
+    #[error("the run has ended, and only --resume changes that: give that first")]
+    HasEnded,
+    #[error(
+        "a rate that is set for later than a cool-down scales its final rate, by a ratio that a rollback would change. So give \
+         --final-lr with that --lr"
+    )]
+    LooseFinalRate,
     #[error("a decay needs both --decay linear or cosine, and --decay-epochs")]
     HalfADecay,
     #[error("only a linear decay can follow stable epochs: give --decay linear, or --stable-epochs 0")]
@@ -163,6 +175,10 @@ impl Changes {
         if self.close && run.halt() < Some(Halt::Ended) {
             return Err(Mistake::NotEnded);
         }
+        let is_weaker = matches!(self.halt(), Some(Change::Halt(halt @ Some(_))) if halt < run.settings_at(from).halt);
+        if is_weaker && self.from.is_none() && run.speaks_3003() {
+            return Err(Mistake::HasEnded);
+        }
         let stops_there = |(_, it): (_, Amendment)| it.from == from && matches!(it.change, Change::Halt(Some(_)));
         if self.resume && from > next && !run.pending().any(stops_there) {
             return Err(Mistake::NoHaltThere(from));
@@ -189,8 +205,10 @@ impl Changes {
                 added.push(amendment);
             }
         }
-        // A peer that has trained apart makes even an ended run skip to its epoch, where a pause would count over the end.
-        if let Some(Change::Halt(halt)) = self.halt().filter(|_| self.from.is_none() && run.speaks_3001()) {
+        // A peer that has trained apart makes even an ended run skip to its epoch. Before version 3003 a pause there counts over
+        // the end.
+        let is_overruled = run.speaks_3001() && !run.speaks_3003();
+        if let Some(Change::Halt(halt)) = self.halt().filter(|_| self.from.is_none() && is_overruled) {
             let is_weaker = |it: Amendment| matches!(it.change, Change::Halt(other @ Some(_)) if other < halt);
             added.extend(withdrawals(&run.with(&added), from, |it| it.from > from && is_weaker(it)));
         }
@@ -202,6 +220,7 @@ impl Changes {
         }
         let then = run.with(&added);
         check_schedules(&then, run, from)?;
+        check_final_rates(&then, run, from)?;
         if self.resume
             && from == next
             && then.settings_at(from).halt_after(run.charter, run.closed_before(from)).is_some()
@@ -209,6 +228,7 @@ impl Changes {
             return Err(Mistake::ScheduleIsOver);
         }
         version_3000::check_not_undone(&then, &added)?;
+        check_end_lasts(&then, &added)?;
         if !run.speaks_3001() {
             added = version_3000::translate(run, from, &added)?;
         }
@@ -228,7 +248,7 @@ impl Changes {
         match change {
             Change::PeakRate(_) => self.decay == Some(Shape::None) && self.lr.is_none(),
             Change::WarmupSteps(_) => self.decay == Some(Shape::None) && self.warmup_epochs.is_none(),
-            Change::FinalRate(_) => self.lr.is_some() && self.final_lr.is_none(),
+            Change::FinalRate(_) => (self.lr.is_some() || self.decay == Some(Shape::None)) && self.final_lr.is_none(),
             _ => false,
         }
     }
@@ -273,7 +293,8 @@ impl Changes {
 }
 
 /// A cool-down takes its peak and its warm-up from the step at which it began, which a rollback moves. If the run is to stay at
-/// that peak, they are signed as they are `soon`, unless the `added` amendments name them.
+/// that peak, they are signed as they are `soon`, unless the `added` amendments name them. So is its final rate, if it goes on
+/// for now.
 fn held_values(run: &Forecast, soon: Epoch, added: &[Amendment]) -> Vec<Amendment> {
     if !has_cool_down(run, soon) {
         return Vec::new();
@@ -282,6 +303,7 @@ fn held_values(run: &Forecast, soon: Epoch, added: &[Amendment]) -> Vec<Amendmen
     let values = [Change::PeakRate(schedule.peak_rate), Change::WarmupSteps(schedule.warmup_steps)];
     let held =
         values.into_iter().filter(|&it| it != Change::WarmupSteps(0)).map(|change| Amendment { from: soon, change });
+    let held = held.chain(held_final_rate(&run.with(added), soon));
     held.filter(|it| !added.iter().any(|named| named.is_twin_of(it))).collect()
 }
 
@@ -290,6 +312,52 @@ fn held_values(run: &Forecast, soon: Epoch, added: &[Amendment]) -> Vec<Amendmen
 fn held_final_rate(run: &Forecast, from: Epoch) -> Option<Amendment> {
     let change = run.settings_at(from).value_of(Change::FinalRate(0.0))?;
     (change != Change::FinalRate(0.0) && has_cool_down(run, from)).then_some(Amendment { from, change })
+}
+
+/// The epochs from which the final rate is a share of a cool-down's peak, which a rollback moves, of a peak that it does not.
+fn loose_final_rates(run: &Forecast) -> Vec<Epoch> {
+    let order = Vec::from_iter(Amendment::in_order(&run.list, |_| true).into_iter().map(|at| run.list[at]));
+    let (mut peak_moves, mut share_moves, mut epochs) = (false, false, Vec::new());
+    for of_epoch in order.chunk_by(|one, other| one.from == other.from) {
+        let was_loose = share_moves && !peak_moves;
+        for amendment in of_epoch {
+            match amendment.change {
+                Change::CoolDown { final_rate, .. } => (peak_moves, share_moves) = (true, final_rate > 0.0),
+                Change::FinalRate(rate) => share_moves = peak_moves && rate > 0.0,
+                Change::PeakRate(_) => peak_moves = false,
+                Change::Shape(Shape::None) | Change::Curve { .. } => share_moves = false,
+                _ => {}
+            }
+        }
+        epochs.extend((share_moves && !peak_moves && !was_loose).then_some(of_epoch[0].from));
+    }
+    epochs
+}
+
+/// Checks that there is no such epoch `then` that is not one `now`. What is new is for the epoch `from`.
+fn check_final_rates(then: &Forecast, now: &Forecast, from: Epoch) -> Result<(), Mistake> {
+    let known = loose_final_rates(now);
+    // Version 3000 signs a cool-down as a curve.
+    match loose_final_rates(then).into_iter().find(|epoch| !known.contains(epoch) && now.speaks_3001()) {
+        Some(epoch) if epoch == from => Err(Mistake::LooseFinalRate),
+        Some(epoch) => Err(Mistake::Conflict(epoch, Mistake::LooseFinalRate.into())),
+        None => Ok(()),
+    }
+}
+
+/// Checks that the `added` amendments leave no end before a pause that would count over it, as one does before version 3003.
+fn check_end_lasts(run: &Forecast, added: &[Amendment]) -> Result<(), Mistake> {
+    let halts = Vec::from_iter(run.pending().map(|(_, it)| it).filter(|it| matches!(it.change, Change::Halt(_))));
+    let is_undone = |end: &Amendment, pause: &Amendment| {
+        (end.change, pause.change) == (Change::Halt(Some(Halt::Ended)), Change::Halt(Some(Halt::Paused)))
+            && end.from < pause.from
+            && run.settings_at(pause.from).halt == Some(Halt::Paused)
+            && (added.contains(end) || added.contains(pause))
+    };
+    match halts.iter().any(|end| halts.iter().any(|pause| is_undone(end, pause))) {
+        true => Err(Mistake::EndWouldBeUndone),
+        false => Ok(()),
+    }
 }
 
 fn has_cool_down(run: &Forecast, epoch: Epoch) -> bool {

@@ -45,6 +45,11 @@ impl<'a> Forecast<'a> {
         self.version() >= 3001
     }
 
+    /// Whether an end counts over a later pause.
+    pub fn speaks_3003(&self) -> bool {
+        self.version() >= 3003
+    }
+
     /// How many updates there will be before an epoch, if no number is skipped.
     pub fn closed_before(&self, epoch: Epoch) -> u64 {
         let trained_from = if self.halt().is_some() { self.run_epoch } else { self.epoch }.next();

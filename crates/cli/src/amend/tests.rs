@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use clap::Parser;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{Amendments, Charter, Clauses, Course, Epoch, Halt, Manifest, PeerKey, Samples, Staleness};
+use swarmstep_protocol::{
+    Amendment, Amendments, Change, Charter, Clauses, Course, Epoch, Halt, Manifest, PeerKey, Samples, Staleness,
+};
 use swarmstep_tensor::{Codec, Model};
 
 use super::changes::Mistake;
@@ -110,8 +112,8 @@ fn an_end_that_is_taken_back_lifts_no_earlier_halt() {
 }
 
 /// Why a run is halted after these commands, once it has skipped to the epoch of a peer that trained apart until its pause.
-fn halt_after_a_skip(commands: &[&str]) -> Option<Halt> {
-    let mut run = Run::after(3001, &[&["--pause --from 40"], commands].concat());
+fn halt_after_a_skip(version: u32, commands: &[&str]) -> Option<Halt> {
+    let mut run = Run::after(version, &[&["--pause --from 40"], commands].concat());
     run.steps(20);
     run.seal(39, run.closed);
     run.course.halt()
@@ -119,14 +121,44 @@ fn halt_after_a_skip(commands: &[&str]) -> Option<Halt> {
 
 #[test]
 fn a_pause_that_was_set_for_later_does_not_undo_an_end() {
-    assert_eq!(halt_after_a_skip(&["--end"]), Some(Halt::Ended));
-    assert_eq!(halt_after_a_skip(&["--end --from 30", "--end", "--close"]), Some(Halt::Closed));
+    for version in [3001, 3003] {
+        assert_eq!(halt_after_a_skip(version, &["--end"]), Some(Halt::Ended));
+        assert_eq!(halt_after_a_skip(version, &["--end", "--close"]), Some(Halt::Closed));
+    }
+    assert_eq!(halt_after_a_skip(3003, &["--end --from 30", "--end", "--close"]), Some(Halt::Closed));
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 692")]
 fn nor_one_that_was_set_for_an_epoch() {
-    assert_eq!(halt_after_a_skip(&["--end --from 10"]), Some(Halt::Ended), "known issue WRONG 692");
+    assert_eq!(halt_after_a_skip(3003, &["--end --from 10"]), Some(Halt::Ended));
+    assert_eq!(halt_after_a_skip(3001, &["--upgrade", "--end --from 10"]), Some(Halt::Ended));
+    assert_eq!(halt_after_a_skip(3003, &["--withdraw 40", "--end --from 10", "--pause --from 39"]), Some(Halt::Ended));
+}
+
+#[test]
+fn an_older_run_keeps_its_reading_of_such_a_pause_and_is_given_no_new_one() {
+    for version in [0, 3002] {
+        assert!(Run::after(version, &["--pause --from 40"]).refusal("--end --from 10").contains("--upgrade"));
+        assert!(Run::after(version, &["--end --from 10"]).refusal("--pause --from 40").contains("--upgrade"));
+        let halts = [(40, Halt::Paused), (10, Halt::Ended)];
+        let list = halts.map(|(from, halt)| Amendment { from: Epoch(from), change: Change::Halt(Some(halt)) });
+        let mut run = Run { signed: Amendments::new(&list, Default::default()), ..Run::new(version) };
+        run.seal(39, 9);
+        assert_eq!(run.course.halt(), Some(Halt::Paused), "what older peers have sealed must keep its meaning");
+    }
+}
+
+#[test]
+fn only_a_resume_lifts_an_end_and_a_halt_for_its_own_epoch_replaces_it() {
+    assert_eq!(halt_after_a_skip(3003, &["--end", "--resume"]), Some(Halt::Paused));
+    assert!(Run::after(3003, &["--end"]).refusal("--pause").contains("--resume"));
+    let mut run = Run::after(3003, &["--end --from 10", "--pause --from 10"]);
+    assert_eq!((run.steps(20).len(), run.course.halt()), (7, Some(Halt::Paused)));
+    let mut run = Run::after(3003, &["--end --from 5"]);
+    assert!(run.amend_late("--pause --from 4", 9).unwrap_err().contains("overtaken"));
+    // Version 3000 took an end back by a resume for its epoch, to which a skip may come.
+    let mut run = Run::after(0, &["--end --from 50", "--resume --from 50", "--upgrade"]);
+    assert!(run.refusal("--end").contains("--withdraw 50"));
 }
 
 #[test]
@@ -180,9 +212,31 @@ fn a_final_rate_that_was_scaled_during_a_cool_down_outlasts_a_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 484")]
 fn so_does_one_that_was_scaled_for_a_later_epoch() {
-    assert_eq!(halved_final_rate("--lr 0.25 --from 45"), 0.125, "known issue WRONG 484");
+    assert_eq!(halved_final_rate("--lr 0.25 --final-lr 0.125 --from 45"), 0.125);
+    let (cool_down, later) = ("--cool-down 40 --final-lr 0.25", "--lr 0.25 --from 45");
+    assert!(Run::after(3001, &[cool_down]).refusal(later).contains("give --final-lr"));
+    for (commands, options) in [
+        (&[later][..], cool_down),
+        (&["--cool-down 40", later], "--final-lr 0.125"),
+        (&[cool_down, "--lr 0.5 --final-lr 0.125 --from 20", later], "--withdraw 20"),
+    ] {
+        assert!(Run::after(3001, commands).refusal(options).contains("--withdraw 45"), "{options}");
+    }
+}
+
+#[test]
+fn and_one_whose_cool_down_is_to_be_called_off_later() {
+    let mut run = Run::after(3001, &["--decay linear --decay-epochs 20 --final-lr 0.5"]);
+    let checkpoint = run.clone();
+    run.steps(30);
+    for options in ["--cool-down 10 --final-lr 0.25", "--decay none --from 500"] {
+        run.amend_late(options, 0).unwrap();
+    }
+    assert_eq!(run.steps(20)[19], 0.25);
+    run.course = checkpoint.course;
+    run.seal(run.epoch + 1, checkpoint.closed);
+    assert_eq!(run.steps(20)[19], 0.25);
 }
 
 #[test]
@@ -318,6 +372,20 @@ impl Diary {
 
     /// Those that are in force, by their options.
     fn values(&self) -> BTreeMap<&str, f64> {
+        self.values_if_cool_downs_begin_at(1.0)
+    }
+
+    /// Whether a rollback, after which a cool-down begins at another rate, would change the final rate at some epoch.
+    fn has_loose_final_rate(&self) -> bool {
+        self.entries.keys().any(|&last| {
+            let mut then = Self { entries: self.entries.range(..=last).map(|(&at, it)| (at, it.clone())).collect() };
+            then.entries.values_mut().flatten().for_each(|entry| entry.2 = Some(0));
+            let [one, other] = [1.0, 0.5].map(|share| then.values_if_cool_downs_begin_at(share)["final-lr"]);
+            (one - other).abs() > 1e-9
+        })
+    }
+
+    fn values_if_cool_downs_begin_at(&self, share: f64) -> BTreeMap<&str, f64> {
         let first = [("lr", 1.0), ("stable-epochs", 0.0), ("decay-epochs", 400.0), ("final-lr", 0.0)];
         let mut values = BTreeMap::from_iter(first.into_iter().chain([("target-samples", 4.0), ("pause", 0.0)]));
         for &(option, value, began) in self.entries.values().flatten() {
@@ -325,7 +393,7 @@ impl Diary {
             match option {
                 "lr" => values.extend([("final-lr", values["final-lr"] * value / values["lr"])]),
                 "cool-down" => values.extend([
-                    ("lr", Self::rate(&values, began.max(1))),
+                    ("lr", share * Self::rate(&values, began.max(1))),
                     ("stable-epochs", began as f64),
                     ("decay-epochs", value),
                     ("final-lr", 0.0),
@@ -427,8 +495,11 @@ fn random_commands_delays_and_rollbacks_give_the_settings_that_the_guide_says() 
                     }
                 }
                 *(if outcome.is_ok() { &mut confirmed } else { &mut late }) += 1;
-            } else {
-                assert!(["pause", "withdraw"].contains(&option), "{outcome:?}: {story}");
+                assert!(!diary.has_loose_final_rate(), "{story}");
+            } else if !["pause", "withdraw"].contains(&option) {
+                let mut refused = diary.clone();
+                refused.entries.entry(named.unwrap_or(soon)).or_default().push((option, value, None));
+                assert!(refused.has_loose_final_rate(), "{outcome:?}: {story}");
             }
             diary.check_steps(&mut run, rng.random_range(0..6), &story);
             match rng.random_range(0..8) {

@@ -30,6 +30,7 @@ pub fn check_not_undone(run: &Forecast, added: &[Amendment]) -> Result<(), Mista
     let undoes = |at: usize, later: Amendment, new: &Amendment| match later.change {
         _ if later.from <= new.from => false,
         Change::Curve { .. } => new.change.is_of_curve(),
+        Change::Halt(None) => run.speaks_3001() && matches!(new.change, Change::Halt(Some(_))),
         Change::Halt(_) => false,
         change => discriminant(&change) == discriminant(&new.change) && takes_back(run, at),
     };

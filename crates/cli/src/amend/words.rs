@@ -90,7 +90,7 @@ pub fn entries(charter: &Charter, course: &Course) -> Vec<String> {
             _ if is_withdrawn => format!("withdrawn: {name} was to be {value} from epoch {from}"),
             None => pending(list, amendment),
             Some(_) if course.is_overtaken(charter, at) => {
-                format!("overtaken by a change for a later epoch: {name} was to be {value} from epoch {from}")
+                format!("overtaken by another change: {name} was to be {value} from epoch {from}")
             }
             // It came late, or a rollback has undone the epoch at which it began.
             Some(onset) if onset.epoch > from.next() => {
@@ -150,6 +150,9 @@ pub fn consequences(run: &Forecast, added: &[Amendment]) -> Vec<String> {
         lines.push(
             "Muon's lookahead stays as it was chosen for the first codec, so the run may learn more slowly.".into(),
         );
+    }
+    if after.halt >= Some(Halt::Ended) && added.iter().any(|it| it.change == Change::Halt(Some(Halt::Paused))) {
+        lines.push("THE RUN ENDS BEFORE THAT EPOCH, so that pause holds only if you resume it.".into());
     }
     if after.halt == Some(Halt::Closed) {
         lines.push(

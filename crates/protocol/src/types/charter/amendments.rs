@@ -50,7 +50,7 @@ pub enum Change {
     ClipNorm(Option<f64>),
     /// See [`Charter::checkpoint_every`].
     CheckpointEvery(u64),
-    /// Stops the run, or with `None` lets it go on.
+    /// Stops the run, or with `None` lets it go on. From version 3003 the strongest since the last `None` counts.
     Halt(Option<Halt>),
     /// The [`VERSION`](crate::VERSION) that every peer must have. What that version does differently begins here.
     Version(u32),

@@ -65,13 +65,19 @@ impl Settings {
     /// The settings under those of a `list` that have begun. `began` says after how many updates the one at a place did.
     pub fn under(charter: &Charter, list: &[Amendment], began: impl Fn(usize) -> Option<u64>) -> Self {
         let places = Amendment::in_order(list, |at| began(at).is_some());
-        Self::after(charter, places.into_iter().filter_map(|at| Some((list[at].change, began(at)?))))
+        Self::after(charter, places.into_iter().filter_map(|at| Some((list[at], began(at)?))))
     }
 
-    /// The settings after these changes, each of which began after so many updates.
-    pub(crate) fn after(charter: &Charter, changes: impl Iterator<Item = (Change, u64)>) -> Self {
+    /// The settings after these amendments, each of which began after so many updates.
+    pub(crate) fn after(charter: &Charter, begun: impl Iterator<Item = (Amendment, u64)>) -> Self {
+        let begun = Vec::from_iter(begun);
+        // A halt that is signed for another's epoch is in its place, and does not add to it.
+        let is_replaced = |at: usize, it: &Amendment| {
+            matches!(it.change, Change::Halt(Some(_))) && begun[at + 1..].iter().any(|(later, _)| later.is_twin_of(it))
+        };
+        let counted = begun.iter().enumerate().filter(|(at, (it, _))| !is_replaced(*at, it));
         let steps = |closed: u64| closed.saturating_add(charter.model.steps_before().schedule);
-        changes.fold(Self::of(charter), |settings, (change, closed)| settings.with(change, steps(closed)))
+        counted.fold(Self::of(charter), |settings, (_, &(it, closed))| settings.with(it.change, steps(closed)))
     }
 
     /// Each of them, as the change that would set it.
@@ -122,6 +128,8 @@ impl Settings {
             Change::CheckpointEvery(epochs) => self.checkpoint_every = epochs,
             Change::BatchSize(rows) => self.batch_size = rows,
             Change::LossTolerance(share) => self.loss_tolerance = share,
+            // Even an ended run skips to the epoch of a peer that has trained apart, and a pause may be set for that.
+            Change::Halt(halt @ Some(_)) if self.version >= 3003 => self.halt = self.halt.max(halt),
             Change::Halt(halt) => self.halt = halt,
             Change::Version(version) => self.version = self.version.max(version),
             Change::WarmupSteps(new) => warmup_steps = new,

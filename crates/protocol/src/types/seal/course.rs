@@ -97,17 +97,19 @@ impl Course {
         self.onsets[at].map(|onset| onset.closed).filter(|&closed| closed < number)
     }
 
-    /// Whether the amendment at this place began too late to give its value, since one for a later epoch counts over it.
+    /// Whether the amendment at this place began too late to give its value, since one for a later epoch counts over it, or a stronger halt.
     pub fn is_overtaken(&self, charter: &Charter, at: usize) -> bool {
         let (list, Some(onset)) = (self.amendments.list(), self.onsets[at]) else { return false };
         let order = Amendment::in_order(list, |other| self.onsets[other].is_some_and(|it| it.epoch <= onset.epoch));
         let mut as_last = order.clone();
         as_last.sort_by_key(|&other| other >= at && list[other].from == list[at].from);
         let [value, meant] = [order, as_last].map(|places| {
-            let changes = places.into_iter().filter_map(|other| Some((list[other].change, self.onsets[other]?.closed)));
+            let changes = places.into_iter().filter_map(|other| Some((list[other], self.onsets[other]?.closed)));
             Settings::after(charter, changes).value_of(list[at].change)
         });
-        value != meant
+        let is_outweighed =
+            matches!((list[at].change, value), (Change::Halt(own @ Some(_)), Some(Change::Halt(held))) if own < held);
+        value != meant || is_outweighed
     }
 
     /// The charter with those settings.
