@@ -297,8 +297,9 @@ impl Sign {
         let (risk, knows_all_volunteers) = (office.risk(&request)?, office.knows_all_volunteers()?);
         let charter = office.charter().charter().clone();
         let run = &charter.name;
-        let is_order = matches!(request.subject, Subject::Order(_));
+        let is_order = request.subject.order().is_some();
         let record = if is_order { office.amendment_record()? } else { AmendmentRecord::default() };
+        let (confirmed, _) = office.confirmed_amendments()?;
         let revocations = if request.voters().is_some() { office.revocations()? } else { Vec::new() };
         drop(office);
         match &request.subject {
@@ -310,8 +311,9 @@ impl Sign {
             Subject::Amendments { earlier, added } => {
                 eprintln!("{}", amend::words::difference(&charter, earlier, added))
             }
-            Subject::Order(order) => {
+            Subject::Order(order) | Subject::OrderUnder(order, _) => {
                 eprintln!("{}", summary(run, order));
+                amend::through_orders::warn_of_rival(&request.subject.ordered_amendments(), &confirmed);
                 eprintln!(
                     "  Saved checkpoints may be lost by it: the command that made the request has said what is known."
                 );
@@ -500,7 +502,8 @@ impl Options {
         };
         let mut brought = Brought::by(self.office()?)?;
         draft.order.reached = draft.order.reached.max(brought.reached).max(Epoch(given.told.reached.unwrap_or(0)));
-        let request = Request { basis: draft.basis.clone(), subject: Subject::Order(draft.order.clone().into()) };
+        let subject = Subject::of_order(draft.order.clone(), brought.to_name(&mut visit, &draft)?);
+        let request = Request { basis: draft.basis.clone(), subject };
         let office = self.office()?;
         let risk = office.as_ref().map(|office| office.risk(&request)).transpose()?.flatten();
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();

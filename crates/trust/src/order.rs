@@ -15,10 +15,8 @@ use crate::text::{self, TextError};
 
 const REQUEST: &str = "request";
 const APPROVAL: &str = "approval";
-/// An order with the most voters and the longest list of ids fits in this.
-const MAX_LETTERS: usize = 24_576;
-/// And an approval with the most amendments in this.
-const MAX_APPROVAL_LETTERS: usize = 98_304;
+/// An order with the most voters, ids and amendments fits in this, and so does its approval.
+const MAX_LETTERS: usize = 98_304;
 
 /// A warrant, an order or an amendment that is yet to be signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,6 +41,25 @@ pub enum Subject {
         /// The new ones.
         added: Vec<Amendment>,
     },
+    /// An order that says which amendments count.
+    OrderUnder(Box<AnchorBody>, Amendments),
+}
+
+impl Subject {
+    /// An order, in the form that older releases know unless it names `amendments`.
+    pub fn of_order(body: AnchorBody, amendments: Amendments) -> Self {
+        if amendments.list().is_empty() { Self::Order(body.into()) } else { Self::OrderUnder(body.into(), amendments) }
+    }
+
+    /// If it is an order, what that says.
+    pub fn order(&self) -> Option<&AnchorBody> {
+        if let Self::Order(body) | Self::OrderUnder(body, _) = self { Some(body) } else { None }
+    }
+
+    /// The amendments that an order names.
+    pub fn ordered_amendments(&self) -> Amendments {
+        if let Self::OrderUnder(_, amendments) = self { amendments.clone() } else { Amendments::default() }
+    }
 }
 
 /// The organiser's answer to a [`Request`]. It is short enough to paste into a terminal, and it is no secret.
@@ -79,7 +96,7 @@ impl Request {
     pub fn voters(&self) -> Option<&Voters> {
         match &self.subject {
             Subject::Warrant(warrant) => Some(&warrant.next),
-            Subject::Order(order) => order.voters.as_ref(),
+            Subject::Order(order) | Subject::OrderUnder(order, _) => order.voters.as_ref(),
             Subject::Amendments { .. } => None,
         }
     }
@@ -92,8 +109,9 @@ impl Request {
             Subject::Amendments { earlier, added } => {
                 signature = sign(&Amendments::digest(self.basis.run, &[earlier.list(), added].concat()));
             }
-            Subject::Order(body) => {
-                let order = Anchor::order(body.in_era(id), &(listed | &self.basis.signed_ids), |digest| {
+            Subject::Order(body) | Subject::OrderUnder(body, _) => {
+                let (supersedes, amendments) = (listed | &self.basis.signed_ids, self.subject.ordered_amendments());
+                let order = Anchor::order_under(body.in_era(id), &supersedes, &amendments, |digest| {
                     signature = sign(digest);
                     signature
                 });
@@ -105,9 +123,9 @@ impl Request {
 
     /// The signed order, if the organiser of `run` gave `approval` for this very request.
     pub fn signed_order(&self, run: &Run, approval: &Approval) -> Option<Anchor> {
-        let Subject::Order(body) = &self.subject else { return None };
+        let (body, amendments) = (self.subject.order()?, self.subject.ordered_amendments());
         let (supersedes, mut holds) = (&approval.unseen | &self.basis.signed_ids, false);
-        let order = Anchor::order(body.in_era(approval.id), &supersedes, |digest| {
+        let order = Anchor::order_under(body.in_era(approval.id), &supersedes, &amendments, |digest| {
             holds = signed(&run.organiser.0, digest, &approval.signature);
             approval.signature
         });
@@ -135,8 +153,8 @@ impl FromStr for Request {
 
     fn from_str(text: &str) -> Result<Self, TextError> {
         let request: Self = text::read_up_to(MAX_LETTERS, REQUEST, text)?;
-        match &request.subject {
-            Subject::Order(body) if !body.is_order() => Err(TextError::NotOne(REQUEST)),
+        match request.subject.order() {
+            Some(body) if !body.is_order() => Err(TextError::NotOne(REQUEST)),
             _ => Ok(request),
         }
     }
@@ -153,10 +171,10 @@ impl FromStr for Approval {
 
     fn from_str(text: &str) -> Result<Self, TextError> {
         let older = |_| {
-            let (approval, sent) = text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text)?;
+            let (approval, sent) = text::read_up_to(MAX_LETTERS, APPROVAL, text)?;
             Ok::<_, TextError>((approval, AmendmentRecord { sent, ..AmendmentRecord::default() }, Vec::new()))
         };
-        match text::read_up_to(MAX_APPROVAL_LETTERS, APPROVAL, text).or_else(older) {
+        match text::read_up_to(MAX_LETTERS, APPROVAL, text).or_else(older) {
             Ok((approval, record, revocations)) => Ok(Self { record, revocations, ..approval }),
             Err(_) => text::read_up_to(MAX_LETTERS, APPROVAL, text),
         }

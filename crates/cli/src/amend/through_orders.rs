@@ -1,14 +1,19 @@
 //! Keeps amendments in force through a recovery or a rollback, though the peers who are left may have missed some, or the
 //! epochs at which they began.
 
+use std::time::Duration;
+
 use clap::Args;
 use clap::builder::BoolishValueParser;
 use swarmstep_node::trust::AmendmentRecord;
-use swarmstep_node::visit::KnownAmendments;
+use swarmstep_node::visit::{FetchError, KnownAmendments, Visit};
 use swarmstep_organiser::office::{Office, OfficeError};
-use swarmstep_protocol::{Amendment, Amendments, Epoch};
+use swarmstep_protocol::{Amendment, Amendments, Draft, Epoch};
 
-use super::words;
+use super::{PATIENCE, words};
+
+/// With no quorum at work, the peers may all have restarted since the last anchor, and none can show its seal.
+const OLD_HEAD_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What an order may need to be told, since no peer in reach can say it.
 #[derive(Args)]
@@ -68,6 +73,15 @@ impl Brought {
         Ok(Self { record: office.amendment_record()?, confirmed, reached })
     }
 
+    /// The amendments that the order of a draft is to name, so that no returning peer's rival list takes their place.
+    pub fn to_name(&self, visit: &mut Visit, draft: &Draft) -> Result<Amendments, FetchError> {
+        let patience = if draft.is_at_work { PATIENCE } else { OLD_HEAD_PATIENCE };
+        let anchored = if visit.amendments_in_reach() > 0 { visit.anchored_amendments(patience)? } else { None };
+        let named = draft.amendments(visit.charter().charter(), anchored, &self.confirmed);
+        warn_of_rival(&named, &self.confirmed);
+        Ok(named)
+    }
+
     /// Names each amendment that it delivers, and that is not known to have been delivered before.
     pub fn warn(&self) {
         let list = self.record.sent.list();
@@ -105,6 +119,18 @@ impl Brought {
             unknowns.push(Unknown::Reached(reached, later));
         }
         if unknowns.is_empty() { Ok(()) } else { Err(Unknowns(unknowns)) }
+    }
+}
+
+/// Says so if the amendments that an order has `named` leave no room for some that were `confirmed`.
+pub fn warn_of_rival(named: &Amendments, confirmed: &Amendments) {
+    let (theirs, ours) = (named.list(), confirmed.list());
+    let shared = theirs.iter().zip(ours).take_while(|(one, other)| one == other).count();
+    if shared < theirs.len().min(ours.len()) {
+        let lost = lines(ours, shared..ours.len());
+        eprintln!(
+            "  THE RUN HAS OTHER AMENDMENTS THAN THIS FOLDER HAS SEEN CONFIRMED. It will go on without these:{lost}"
+        );
     }
 }
 

@@ -38,6 +38,8 @@ fn an_amendment_outlasts_a_rollback_and_a_blackout_and_the_run_then_ends_and_is_
     trainer.until(|seal| seal.eras.rollback > 0 && seal.closed >= steps + 3);
 
     drop((trainer, helpers));
+    let (_, log) = swarmstep_node::disk::read_votes(&run.path("first")).unwrap();
+    assert_eq!(log.iter().find_map(|it| it.ordered_amendments()).map(|it| it.list().len()), Some(3));
     let first = run.start("first", "");
     let mut others = ["ada", "ben"].map(|name| run.start(name, &format!("--peer {}", first.place)));
     others.iter_mut().for_each(|helper| drop(helper.program.says("In step with the swarm")));

@@ -66,8 +66,17 @@ impl World<'_> {
     pub fn sign_amendment(&mut self, change: Change, ahead: u64) {
         let amendment = Amendment { from: Epoch(self.newest_epoch + ahead), change };
         let list = [self.organiser.amender.signed.list(), &[amendment]].concat();
-        let signature = FakeSigner(ORGANISER).sign(&Amendments::digest(self.invitation.charter.id(), &list));
-        self.organiser.amender.signed = Amendments::new(&list, signature);
+        self.organiser.amender.signed = self.signed(&list);
+    }
+
+    fn signed(&self, list: &[Amendment]) -> Amendments {
+        Amendments::new(list, FakeSigner(ORGANISER).sign(&Amendments::digest(self.invitation.charter.id(), list)))
+    }
+
+    /// Those that an order names: the confirmed ones, in a run that began at version 3003.
+    pub fn amendments_to_name(&self) -> Amendments {
+        let Amender { signed, confirmed } = &self.organiser.amender;
+        self.signed(&signed.list()[..if self.invitation.charter.speaks_3003() { *confirmed } else { 0 }])
     }
 
     /// Called once a second. Once an anchor's head has them they are not sent again, unless a forced recovery follows.

@@ -122,7 +122,8 @@ impl World<'_> {
         let Some(body) = self.draw_up_order(intervention) else { return };
         let voters = body.voters.as_ref().expect("an order names voters");
         let entry = Entry::of_anchor(&body, &[], voters, |key| self.names[key].clone());
-        let order = Anchor::order(body, &self.organiser.signed, |digest| FakeSigner(ORGANISER).sign(digest));
+        let (signed, named) = (&self.organiser.signed, self.amendments_to_name());
+        let order = Anchor::order_under(body, signed, &named, |digest| FakeSigner(ORGANISER).sign(digest));
         self.organiser.signed.insert(order.body.id.era);
         self.organiser.order = Some(order);
         // The peers must keep them through a rollback by themselves, as they must for an offline key.

@@ -26,7 +26,10 @@ impl KnownAmendments {
             Proof::Amendments(amendments) => Some(Amendments::clone(amendments)),
             _ => None,
         });
-        Self { newest: newest.unwrap_or_default(), count: 0 }
+        let newest = newest.unwrap_or_default();
+        let ordered = records.iter().rfind(|it| matches!(it.proof, Proof::Order { .. } | Proof::OrderUnder { .. }));
+        let ordered = ordered.and_then(Anchor::ordered_amendments).filter(|it| !newest.includes(it));
+        Self { newest: ordered.cloned().unwrap_or(newest), count: 0 }
     }
 
     pub(super) fn add(&mut self, shown: &Amendments) {
@@ -66,6 +69,13 @@ impl Visit {
         let at = |epoch| Settings::under(self.charter.charter(), list, |at| (list[at].from <= epoch).then_some(0));
         let epochs = list.iter().map(|it| it.from).filter(|&from| from > next).chain([next]);
         Ok((self.has_answer() && known.is_whole()).then(|| epochs.map(at).collect()))
+    }
+
+    /// Those of an anchored seal, if a peer shows that within `patience`.
+    pub fn anchored_amendments(&mut self, patience: Duration) -> Result<Option<Amendments>, FetchError> {
+        let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        self.visitor.forget_head();
+        self.until(|visitor| Some(visitor.anchored_amendments()).filter(|it| it.is_some() || clock.now() > deadline))
     }
 
     /// Asks the peers for any amendments that it lacks. That takes no quorum.

@@ -74,6 +74,7 @@ impl Office {
         if let Subject::Amendments { earlier, added } = &request.subject {
             return self.check_amendments(earlier, added);
         }
+        self.check_amendments(&request.subject.ordered_amendments(), &[])?;
         let voters = request.voters().map_or(&[][..], |voters| voters.list());
         let is_named = |key| voters.iter().any(|voter| voter.invitation == invitation_id(key));
         let named = self.revoked_keys()?.into_iter().find(|&(_, key)| is_named(key));
@@ -183,7 +184,7 @@ impl Office {
         let highest = listed.last().max(request.basis.signed_ids.last()).copied().unwrap_or(0);
         let id = highest.checked_add(rand::random_range(1..=ID_SPREAD)).ok_or(OfficeError::NoIdLeft)?;
         // A warrant supersedes nothing, so it leaves a copy as unsure as it was. So does an order until it is released.
-        let is_sure = matches!(request.subject, Subject::Order(_)) && !is_withheld || self.knows_all_orders()?;
+        let is_sure = request.subject.order().is_some() && !is_withheld || self.knows_all_orders()?;
         let (name, lines): (_, String) = match &request.subject {
             Subject::Warrant(warrant) => {
                 warrants.push(Warranted::new(id, &request.basis, warrant));

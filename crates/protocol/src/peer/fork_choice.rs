@@ -13,7 +13,7 @@ impl Peer {
     /// Whether its tip descends from the floor, and this version knows how to go on from there.
     pub(super) fn may_go_on(&self) -> bool {
         let tip = self.replica.tip();
-        self.cx.anchors.newest().tier(tip) > Tier::BelowFloor && tip.next_charter(&self.cx.charter).version() <= VERSION
+        self.cx.anchors.tier(tip) > Tier::BelowFloor && tip.next_charter(&self.cx.charter).version() <= VERSION
     }
 
     /// Leaves a round that is not on the tip, whose branch an anchor has ended, or that has lost its deciders before it began.

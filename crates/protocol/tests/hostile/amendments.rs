@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Amendment, AmendmentError, Amendments, Anchor, Change, Charter, Epoch, FakeSigner, Finish, Halt, Message, Order,
-    Peer, PeerKey, Refusal, Signer, Voters,
+    Amendment, AmendmentError, Amendments, Anchor, AnchorLog, Change, Charter, Epoch, FakeSigner, Finish, Halt,
+    Message, Order, Peer, PeerKey, Proof, Refusal, Signer, Voters,
 };
 
 use crate::RECOVERY;
@@ -74,32 +74,72 @@ fn of_two_rival_amendments_the_anchored_one_counts_and_the_others_peer_says_so()
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue WRONG 612")]
-fn the_anchored_one_still_counts_if_the_rivals_peer_returns_at_a_rollback_to_before_both() {
-    for loner in 0..=LONER {
-        let (mut swarm, other) = (crowd(0, charter(), LONER + 1, Duration::from_millis(200)), usize::from(loner == 0));
-        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(other).anchors().saved().is_some(), |_, _| {}));
-        let floor = swarm.peer(other).anchors().newest().floor;
-        swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner)).then_some(it));
-        let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(1000 * epochs)]));
-        deliver(&mut swarm, other, &ours);
-        deliver(&mut swarm, loner, &rival);
-        wait(&mut swarm, RECOVERY);
-        assert!(has_sealed(swarm.peer(other), &ours));
+/// Whether the confirmed amendments outlast an order that goes back to before them, as a peer with a rival list returns. The
+/// order may name them.
+fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: usize) -> bool {
+    let (mut swarm, other) = (crowd(seed, charter(), LONER + 1, Duration::from_millis(200)), usize::from(loner == 0));
+    let has_saved = |swarm: &Swarm| swarm.peers().all(|peer| peer.anchors().saved().is_some());
+    assert!(swarm.run(RECOVERY, has_saved, |_, _| {}));
+    let floor = swarm.peer(other).anchors().newest().floor;
+    swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner)).then_some(it));
+    swarm.set_trainer(loner, Paced(Duration::from_millis(10)));
+    let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(1000 * epochs)]));
+    deliver(&mut swarm, other, &ours);
+    deliver(&mut swarm, loner, &rival);
+    wait(&mut swarm, RECOVERY);
+    assert!(has_sealed(swarm.peer(other), &ours) && has_sealed(swarm.peer(loner), &rival));
 
-        let newest = swarm.peer(other).anchors().newest();
-        let voters = Voters::new(swarm.peers().filter_map(Peer::voter));
-        let body = newest.overruled(&charter(), Order { era: 1, floor, head: None, reached: newest.reached, voters });
-        let order = Anchor::order(body, &[].into(), |digest| FakeSigner(ORGANISER).sign(digest));
-        swarm.tamper = Box::new(Some);
-        for to in 0..=LONER {
-            swarm.inject(Letter { from: 3, to, message: Message::order(order.clone()), payload: None });
-        }
-        let is_anchored = |peer: &Peer| peer.anchors().newest().backed.closed > floor.rank.closed + 3;
-        assert!(swarm.run(3 * RECOVERY, |swarm| swarm.peers().all(is_anchored), |_, _| {}));
-        assert!(!has_sealed(swarm.peer(other), &rival), "known issue WRONG 612");
+    let newest = swarm.peer(other).anchors().newest();
+    let (floor, head) = if is_rollback { (floor, None) } else { (floor, Some(floor.rank)) };
+    let voters = Voters::new(swarm.peers().filter_map(Peer::voter));
+    let body = newest.overruled(&charter(), Order { era: 1, floor, head, reached: newest.reached, voters });
+    let named = if is_named { ours.clone() } else { Amendments::default() };
+    let order = Anchor::order_under(body, &[].into(), &named, |digest| FakeSigner(ORGANISER).sign(digest));
+    for to in 0..=LONER {
+        swarm.inject(Letter { from: 3, to, message: Message::order(order.clone()), payload: None });
     }
+    // The loner is given time to seal first, and then to find its list on its disk.
+    wait(&mut swarm, Duration::from_secs(1));
+    if seed % 2 == 1 {
+        swarm.reboot(loner);
+    }
+    swarm.tamper = Box::new(Some);
+    let is_anchored =
+        |peer: &Peer| peer.anchors().id().number > 0 && peer.anchors().newest().backed.closed > floor.rank.closed + 3;
+    assert!(swarm.run(3 * RECOVERY, |swarm| swarm.peers().all(is_anchored), |_, _| {}), "seed {seed}, peer {loner}");
+    swarm.closes(2, RECOVERY) && swarm.peers().all(|peer| has_sealed(peer, &ours))
+}
+
+fn check_amendments_outlast(is_rollback: bool) {
+    let mut cases = (0..2).flat_map(|seed| (0..=LONER).map(move |loner| (seed, loner)));
+    for (seed, loner) in cases.clone() {
+        assert!(do_amendments_outlast(is_rollback, true, seed, loner), "seed {seed}, peer {loner}");
+    }
+    let is_lost = |(seed, loner)| !do_amendments_outlast(is_rollback, false, seed, loner);
+    assert!(cases.any(is_lost), "the rival never wins under an order that names no list, so this shows nothing");
+}
+
+#[test]
+fn the_anchored_one_still_counts_if_the_rivals_peer_returns_at_a_rollback_to_before_both() {
+    check_amendments_outlast(true);
+}
+
+#[test]
+fn and_at_a_recovery_from_before_both_though_the_rivals_branch_is_longer() {
+    check_amendments_outlast(false);
+}
+
+#[test]
+fn an_orders_amendments_cannot_be_changed_or_taken_off() {
+    let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(epochs)]));
+    let mut log = AnchorLog::new(&charter(), ORGANISER);
+    let order = Anchor::order_under(log.newest().in_era(1), &[].into(), &ours, |it| FakeSigner(ORGANISER).sign(it));
+    let Proof::OrderUnder { supersedes, signature, .. } = order.proof.clone() else { panic!("it names them") };
+    let changed = Proof::OrderUnder { supersedes: supersedes.clone(), amendments: rival.into(), signature };
+    for proof in [changed, Proof::Order { supersedes, signature }] {
+        assert!(log.accept(Anchor { proof, ..order.clone() }, &FakeSigner(ORGANISER)).is_err());
+    }
+    assert_eq!((log.accept(order, &FakeSigner(ORGANISER)), log.amendments()), (Ok(true), &ours));
 }
 
 #[test]

@@ -23,6 +23,8 @@ const ASKING_VERSION: u32 = 3002;
 #[derive(Default)]
 pub(super) struct Amending {
     wants_head: bool,
+    /// Whether that of an old anchor will do.
+    takes_old_head: bool,
     wants_all: bool,
     asked_at: Option<Time>,
     /// The heads that have been asked for and have not come, oldest first.
@@ -72,6 +74,13 @@ impl Visitor {
         (&self.amending.longest, self.amending.most_said)
     }
 
+    /// The amendments of an anchored seal, once a peer has shown that. The first call begins to ask, and that needs no quorum.
+    pub fn anchored_amendments(&mut self) -> Option<Amendments> {
+        let amendments = self.amending.head.as_ref().map(|head| head.course().amendments().clone());
+        (self.amending.wants_head, self.amending.takes_old_head) = (amendments.is_none(), amendments.is_none());
+        amendments
+    }
+
     /// The newest epoch that anybody in reach is at, once all have been heard.
     pub fn run_epoch(&self) -> Option<Epoch> {
         self.survey.is_complete().then(|| self.survey.run_epoch())
@@ -111,7 +120,7 @@ impl Visitor {
         amending.most_said = amending.most_said.max(theirs.amendments);
         let has_more = amending.wants_all && theirs.amendments > amending.longest.list().len();
         let can_be_asked = theirs.version >= ASKING_VERSION;
-        if (amending.wants_head && theirs.is_fresh || has_more && !can_be_asked)
+        if (amending.wants_head && (theirs.is_fresh || amending.takes_old_head) || has_more && !can_be_asked)
             && theirs.anchor == anchor.id
             && amending.head.as_ref().is_none_or(|known| known.hash() != head)
             && amending.asked_at.is_none_or(|at| now - at >= HEAD_PATIENCE)

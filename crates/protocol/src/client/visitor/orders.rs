@@ -12,6 +12,7 @@ use super::warrants::{are_enough, signers_and_absent, speak_for_all, successors}
 use crate::client::request::Wish;
 use crate::types::anchor::{Anchor, AnchorBody, AnchorId, AnchorLog, MAX_SUPERSEDED, Order, Tier, Voter};
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
+use crate::types::charter::{Amendments, Charter, Settings};
 use crate::types::ids::{Epoch, PeerId, SealName};
 use crate::types::seal::Seal;
 use crate::wire::message::Message;
@@ -45,6 +46,8 @@ pub struct Draft {
     pub order: AnchorBody,
     /// The state that was verified for it.
     pub state: Rank,
+    /// The amendments of that state's seal.
+    pub sealed: Amendments,
     /// The newest anchor, which it overrules.
     pub overruled: AnchorBody,
     /// The newest epoch that the anchored history is known to have reached.
@@ -88,6 +91,21 @@ impl Draft {
     /// Whether its head is a working quorum's, and not the state that was verified. Nobody in reach need have it.
     pub fn is_head_unverified(&self) -> bool {
         self.order.head != self.state
+    }
+
+    /// The amendments that its order is to [name](Anchor::order_under): the most that its head can still be given, of those that
+    /// an `anchored` seal has and those that the organiser's folder has seen `confirmed`. None before version 3003.
+    pub fn amendments(&self, charter: &Charter, anchored: Option<Amendments>, confirmed: &Amendments) -> Amendments {
+        let of_head = if self.is_head_unverified() { anchored.as_ref() } else { Some(&self.sealed) };
+        let Some(of_head) = of_head else { return Amendments::default() };
+        let named =
+            anchored.iter().chain([confirmed]).fold(of_head, |best, it| if it.includes(best) { it } else { best });
+        let began = |at: usize| (named.list()[at].from <= self.order.reached.next()).then_some(0);
+        if Settings::under(charter, named.list(), began).version >= 3003 {
+            named.clone()
+        } else {
+            Amendments::default()
+        }
     }
 }
 
@@ -168,6 +186,7 @@ impl Visitor {
         let mut draft = Draft {
             order: log.draft(&self.charter, order, seal),
             state: seal.rank(),
+            sealed: seal.course().amendments().clone(),
             overruled: newest.clone(),
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),

@@ -424,6 +424,16 @@ pub enum Proof {
     },
     /// None: this is how a peer stores the newest amendments that it knows of. It is never sent.
     Amendments(Box<Amendments>),
+    /// As `Order`, and the signature covers the amendments that count in its era. From version 3003.
+    OrderUnder {
+        /// The eras of earlier orders, and the ids of earlier warrants.
+        #[serde(deserialize_with = "bounded::list::<MAX_SUPERSEDED, _, _, _>")]
+        supersedes: Arc<[u64]>,
+        /// Those that a quorum had confirmed. More may be added to them, and any other list is dropped.
+        amendments: Box<Amendments>,
+        /// The organiser's.
+        signature: Signature,
+    },
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.

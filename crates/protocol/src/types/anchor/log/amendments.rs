@@ -4,6 +4,7 @@ use super::AnchorLog;
 use crate::types::anchor::{Anchor, Proof};
 use crate::types::charter::Amendments;
 use crate::types::ids::PeerKey;
+use crate::types::seal::Seal;
 
 impl AnchorLog {
     /// The key that signs orders and amendments.
@@ -21,6 +22,19 @@ impl AnchorLog {
         let body = self.handovers[self.handovers.len() - 1].body.clone();
         self.unwritten.push(Anchor { body, proof: Proof::Amendments(Box::new(amendments.clone())) });
         self.amendments = amendments;
+    }
+
+    /// Takes the last order's amendments in place of a list that lacks some. They are on the disk with that order.
+    pub(super) fn keep_ordered_amendments(&mut self) {
+        if let Some(ordered) = self.handovers[0].ordered_amendments().filter(|it| !self.amendments.includes(it)) {
+            self.amendments = ordered.clone();
+        }
+    }
+
+    /// Whether a seal has a rival of those, so that no history which goes on from it could have them.
+    pub(super) fn is_against_order(&self, seal: &Seal) -> bool {
+        let sealed = seal.course().amendments();
+        self.handovers[0].ordered_amendments().is_some_and(|it| !it.includes(sealed) && !sealed.includes(it))
     }
 
     pub(crate) fn has_unwritten_amendments(&self) -> bool {

@@ -183,14 +183,14 @@ impl AnchorLog {
         self.handovers.last().is_some_and(|last| self.newest().trail.is_long_since(last.body.floor.rank.epoch))
     }
 
-    /// How a branch that ends in `seal` agrees with the newest anchor.
+    /// How a branch that ends in `seal` agrees with the newest anchor, and with the last order's amendments.
     pub fn tier(&self, seal: &Seal) -> Tier {
-        self.newest().tier(seal)
+        if self.is_against_order(seal) { Tier::BelowFloor } else { self.newest().tier(seal) }
     }
 
     /// Orders the states that a peer might go on from.
     pub fn merit(&self, seal: &Seal) -> (Tier, Rank) {
-        self.newest().merit(seal)
+        (self.tier(seal), seal.rank())
     }
 
     pub(crate) fn lacks_head(&self, seal: &Seal) -> bool {
@@ -319,6 +319,9 @@ impl AnchorLog {
             self.handover = anchor.body.hash();
             self.handovers.push(anchor.clone());
             self.warrants.clear();
+        }
+        if anchor.body.is_order() {
+            self.keep_ordered_amendments();
         }
         if let Some(warrant) = anchor.warrant() {
             self.keep_warrant(warrant.clone());

@@ -4,11 +4,13 @@
 //! So no peer leaves saved work for an order whose signer had not seen what led to that work, and no clock is read.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use swarmstep_tensor::Hash;
 
 use super::AnchorLog;
 use crate::types::anchor::{Anchor, AnchorBody, Proof, Warrant};
+use crate::types::charter::Amendments;
 use crate::types::keys::{Signature, Verifier};
 
 /// An order lists the highest so many ids. A peer whose last order or warrant is older still reports a conflict.
@@ -22,12 +24,43 @@ fn digest(body: &AnchorBody, supersedes: &[u64]) -> Hash {
     Hash::of_value("order", &(body, supersedes))
 }
 
+fn digest_under(body: &AnchorBody, supersedes: &[u64], amendments: &Amendments) -> Hash {
+    Hash::of_value("order under amendments", &(body, supersedes, amendments))
+}
+
 impl Anchor {
     /// The order that says `body`, and supersedes the orders and warrants with these ids. `sign` is the organiser's key.
     pub fn order(body: AnchorBody, supersedes: &BTreeSet<u64>, sign: impl FnOnce(&Hash) -> Signature) -> Self {
-        let supersedes = Vec::from_iter(supersedes.iter().rev().take(MAX_SUPERSEDED).copied());
-        let signature = sign(&digest(&body, &supersedes));
-        Self { body: body.into(), proof: Proof::Order { supersedes: supersedes.into(), signature } }
+        Self::order_under(body, supersedes, &Amendments::default(), sign)
+    }
+
+    /// The same, and it says that these `amendments` count. Only peers of version 3003 can read one that has any.
+    pub fn order_under(
+        body: AnchorBody,
+        supersedes: &BTreeSet<u64>,
+        amendments: &Amendments,
+        sign: impl FnOnce(&Hash) -> Signature,
+    ) -> Self {
+        let supersedes = Arc::from_iter(supersedes.iter().rev().take(MAX_SUPERSEDED).copied());
+        let proof = if amendments.list().is_empty() {
+            Proof::Order { signature: sign(&digest(&body, &supersedes)), supersedes }
+        } else {
+            let signature = sign(&digest_under(&body, &supersedes, amendments));
+            Proof::OrderUnder { supersedes, amendments: amendments.clone().into(), signature }
+        };
+        Self { body: body.into(), proof }
+    }
+
+    /// If it is an order that says which amendments count, those.
+    pub fn ordered_amendments(&self) -> Option<&Amendments> {
+        if let Proof::OrderUnder { amendments, .. } = &self.proof { Some(amendments) } else { None }
+    }
+
+    fn listed_ids(&self) -> Option<&[u64]> {
+        match &self.proof {
+            Proof::Order { supersedes, .. } | Proof::OrderUnder { supersedes, .. } => Some(supersedes),
+            _ => None,
+        }
     }
 
     /// If it rests on the organiser's signature, the id of that: an order's era, or the id of the warrant that it needed.
@@ -38,8 +71,7 @@ impl Anchor {
 
     /// That id, and those that it lists.
     pub fn signed_ids(&self) -> impl Iterator<Item = u64> {
-        let listed = if let Proof::Order { supersedes, .. } = &self.proof { &supersedes[..] } else { &[] };
-        listed.iter().copied().chain(self.signed_id())
+        self.listed_ids().unwrap_or_default().iter().copied().chain(self.signed_id())
     }
 
     /// Whether this, the first anchor of a log, is the order of `era` or comes after it. 0 is the charter's era.
@@ -50,9 +82,9 @@ impl Anchor {
 
     /// Whether this order replaces a log that rests on `earlier`. One with no list replaces only its own kind.
     fn supersedes(&self, earlier: &Self) -> bool {
-        match (&self.proof, earlier.signed_id()) {
+        match (self.listed_ids(), earlier.signed_id()) {
             (_, None) => true,
-            (Proof::Order { supersedes, .. }, Some(id)) => supersedes.contains(&id),
+            (Some(supersedes), Some(id)) => supersedes.contains(&id),
             _ => matches!(earlier.proof, Proof::Organiser(_)) && earlier.body.id.era < self.body.id.era,
         }
     }
@@ -85,6 +117,9 @@ impl AnchorLog {
         let (digest, signature) = match (&anchor.proof, anchor.body.is_order()) {
             (Proof::Organiser(signature), true) => (anchor.body.hash(), signature),
             (Proof::Order { supersedes, signature }, true) => (digest(&anchor.body, supersedes), signature),
+            (Proof::OrderUnder { supersedes, amendments, signature }, true) => {
+                (digest_under(&anchor.body, supersedes, amendments), signature)
+            }
             (Proof::Warranted(_, warrant), false) => (warrant.digest(), &warrant.signature),
             _ => return false,
         };

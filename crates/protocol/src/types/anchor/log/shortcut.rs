@@ -127,6 +127,7 @@ impl AnchorLog {
                 _ => {}
             }
         }
+        self.keep_ordered_amendments();
         self.unwritten.clear();
         written.sort_by_key(|anchor| anchor.body.id);
         if let Some(mut wanted) = self.gap_before().map(AnchorBody::hash) {
