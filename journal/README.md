@@ -124,6 +124,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [orders](orders.md) | export by the anchors, recovery and rollback |
 | [recovering-by-warrant](recovering-by-warrant.md) | what `recover` and `revoke` sign, and why late floors went |
 | [amendments](amendments.md) | changing the settings of a run, its end, and rolling upgrades |
+| [replacing-a-job](replacing-a-job.md) | how a new script reaches the volunteers, and what they agree to |
 | [superseding-orders](superseding-orders.md) | which of two orders counts, with no clock |
 | [telling-users](telling-users.md) | what is backed, saved and waited for, as users see it |
 | [watching-and-crediting](watching-and-crediting.md) | how held-out losses spread, which norm is shown, and lists of volunteers |

@@ -198,18 +198,18 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 451](wrong-451-own-data-looks-faulty.md) | a volunteer whose own data gives far larger gradients is left out | **open** |
 | [WRONG 480](wrong-480-amend-takes-itself-back.md) | an `amend` that is run twice takes itself back | fixed |
 | [WRONG 481](wrong-481-failed-order-is-taken-for-delivered.md) | an order that failed before its delivery is taken for delivered | fixed |
-| [WRONG 484](wrong-484-rollback-raises-a-held-rate.md) | a rollback changes the rate at which a cool-down was called off | **narrowed** |
+| [WRONG 484](wrong-484-rollback-raises-a-held-rate.md) | a rollback changes the rate at which a cool-down was called off | fixed |
 | [WRONG 485](wrong-485-rollback-loses-a-final-rate.md) | a rollback into the warm-up loses a cool-down's final rate | fixed |
 | [WRONG 486](wrong-486-close-leaves-a-restarted-peer-waiting.md) | `amend --close` says that a restarted peer will leave, and it waits for ever | fixed |
 | [WRONG 487](wrong-487-follow-skips-the-optimizers-state.md) | `export --follow --optimizer` takes a file without the optimizer's state for its own | fixed |
 | [WRONG 488](wrong-488-listing-ends-the-run.md) | `amend` with no change delivers an end that was never pasted | fixed |
-| [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md) | a busy loop that is cut off is told of an end that has been taken back | **open** |
+| [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md) | a busy loop that is cut off is told of an end that has been taken back | fixed |
 | [WRONG 521](wrong-521-export-trusts-a-voter-in-doubt.md) | `export` trusts a voter that is in doubt | fixed |
 | [WRONG 541](wrong-541-order-brings-an-unpasted-amendment.md) | a forced order puts in force an amendment that was never pasted | fixed |
 | [WRONG 591](wrong-591-loser-of-a-long-cut-is-not-told.md) | the loser of a long cut is not told that its epochs were discarded | fixed |
 | [WRONG 610](wrong-610-backups-order-loses-an-amendment.md) | a forced order from a backup loses an amendment, and only warns | fixed |
 | [WRONG 611](wrong-611-abandoned-order-takes-force.md) | a rollback takes force after `sign --abandon` | fixed |
-| [WRONG 612](wrong-612-rival-amendment-wins-a-rollback.md) | at a rollback, a rival list of amendments can replace the confirmed one | **open** |
+| [WRONG 612](wrong-612-rival-amendment-wins-a-rollback.md) | at a rollback, a rival list of amendments can replace the confirmed one | fixed |
 | [WRONG 616](wrong-616-order-for-overruled-peers-drops-an-amendment.md) | an order for overruled peers drops an amendment that was confirmed offline | fixed |
 | [WRONG 618](wrong-618-credit-misses-a-rollback.md) | `credit` counts undone epochs if its peer was off for two rollbacks | fixed |
 | [WRONG 619](wrong-619-three-small-false-words.md) | `export`, `invite` and `audit` each say a small false thing | fixed |
@@ -222,7 +222,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 672](wrong-672-guide-rounds-an-export.md) | the guide's way of loading an export rounded the training away | fixed |
 | [WRONG 673](wrong-673-proportions-by-chance.md) | a wrongly weighed step counted if its counts had the proportions of the step before | fixed |
 | [WRONG 691](wrong-691-lifted-cap-comes-back.md) | `train` put back a monthly cap that `join` had lifted | fixed |
-| [WRONG 692](wrong-692-pause-undoes-an-end.md) | a pause that was set for later undoes a confirmed end | **narrowed** |
+| [WRONG 692](wrong-692-pause-undoes-an-end.md) | a pause that was set for later undoes a confirmed end | fixed |
 | [WRONG 693](wrong-693-misleading-advice.md) | three messages gave a wrong reason, or harmful advice | fixed |
 | [WRONG 720](wrong-720-restart-wipes-counts.md) | a restart took sound epochs out of a volunteer's counts, and out of `audit` and `credit` | fixed |
 | [WRONG 721](wrong-721-audit-misses-a-long-rollback.md) | `audit` and `credit` counted the epochs that a long rollback had undone | fixed |

@@ -32,4 +32,4 @@ It now remembers the state that it has told (`an_end_that_was_told_stands_at_the
 
 The cost is wider than is said above. Beside the first peer, a sleeper also waited until the run was closed if there was no steward, or three of five voters had been killed.
 
-Sleepers among two and four voters held, and so did ends among peers of mixed releases and after forced orders. A loop that is busy and awake does not: [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md).
+Sleepers among two and four voters held, and so did ends among peers of mixed releases and after forced orders. A loop that is busy and awake did not: [WRONG 520](wrong-520-cut-off-loop-is-told-of-an-old-end.md).

@@ -1,6 +1,6 @@
 # WRONG 484: a rollback changes the rate at which a cool-down was called off
 
-**Narrowed.** `amend --decay none` signs that rate too, and `--lr` signs the final rate that it scales.
+**Fixed.** `amend` signs each rate that a rollback would move, or refuses until it is named.
 
 ## How it showed
 
@@ -14,16 +14,18 @@ A cool-down takes the rate at its first step as the peak, and a rollback moves t
 
 After a cool-down, `--decay none` also signs and shows the peak and the warm-up as they are. `--lr` also signs and shows the final rate that it gives, if that is above 0 and the change is for the next epoch.
 
+For a later epoch it cannot sign that value, which would undo any change of the final rate in between, such as a cool-down to 0. So it asks for `--final-lr`.
+The check is on the list that would result, and so also finds a cool-down, a final rate or a withdrawal that is signed after such an `--lr`.
+`--decay none --from` had the same fault until its epoch, and now signs the final rate too.
+
 ## Tests
 
-`the_rate_at_which_a_cool_down_was_called_off_outlasts_a_rollback`, `a_final_rate_that_was_scaled_during_a_cool_down_outlasts_a_rollback` and
-`a_cool_down_that_is_called_off_after_a_later_rate_has_begun_is_confirmed`, in `crates/cli/src/amend/tests.rs`.
+`the_rate_at_which_a_cool_down_was_called_off_outlasts_a_rollback` and the four after it, in `crates/cli/src/amend/tests.rs`.
+The test of random commands there demands a refusal exactly when its own model's final rate depends on where a cool-down began.
 
-## What is left
+## What stays as it is
 
-What 07173f4d has signed keeps its meaning, so give such a run `--lr` before a rollback. A cool-down that was only changed begins again from the checkpoint's rate, as the guide says.
-If an `--lr` that was set ahead by `--from` has followed it, a final rate above 0 is then scaled from that rate too. Name `--final-lr` with it to fix the value.
-To sign that value ahead would undo any change of the final rate in between, such as a cool-down to 0. The expected failure is `so_does_one_that_was_scaled_for_a_later_epoch`.
+What earlier releases have signed keeps its meaning, so give such a run `--lr` and `--final-lr` before a rollback. A cool-down begins again from the checkpoint's rate, as the guide says.
 
 ## Attacks
 

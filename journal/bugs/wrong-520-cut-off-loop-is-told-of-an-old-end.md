@@ -1,6 +1,6 @@
 # WRONG 520: a busy loop that is cut off is told of an end that has been taken back
 
-**Open.** Nothing saved is lost. The trainer has to be started again.
+**Fixed.** A loop that comes for an end which its peer already had is told only after a read of the voters.
 
 ## How it showed
 
@@ -9,12 +9,17 @@ The organiser resumed the run, which saved epoch 117. The loop's next `step()` t
 
 ## Cause
 
-The peer asks the voters when it has the last state, and not when its loop comes for the answer (`crates/protocol/src/peer/finish.rs`).
+The peer asked the voters when it had the last state, and not when its loop came for the answer.
+
+## Fix
+
+`wait`, in `crates/python/src/node.rs`, makes the read that `backed` makes, if the peer was at the end when the call began. A loop that was waiting already needs none, since its peer's own read came during the call.
+A close is never taken back, and `go_on_alone` asks for no proof, so those need none either.
+
+## Cost
+
+The peer cannot tell a cut from voters who have been switched off. So a slow loop that outlasts them waits for a minute (`patience_s`), and then gets `StoppedError`, where it used to be told `ended`.
 
 ## Tests
 
-`a_peer_that_is_cut_off_through_a_resume_stops_telling_of_the_old_end`, in `crates/protocol/tests/hostile/amendments.rs`, is expected to fail.
-
-## What is left
-
-No fix has been tried. The peer cannot tell that cut from an end after which the voters have been switched off. If it asked again, every slow loop that outlasts them would wait for ever.
+`python/tests/test_late_ends.py`, and `a_peer_that_is_cut_off_through_a_resume_cannot_confirm_the_old_end_for_its_loop` in `crates/protocol/tests/hostile/amendments.rs`.

@@ -1,6 +1,6 @@
 # WRONG 692: a pause that was set for later undoes a confirmed end
 
-**Narrowed.** `--end` and `--close` with no `--from` take back the weaker halts that are still to come.
+**Fixed.** From protocol version 3003 the strongest halt counts, until a resume.
 
 ## How it showed
 
@@ -13,17 +13,14 @@ Epoch numbers never fall, so the ended run skipped to 39. Amendments apply in th
 
 ## Fix
 
-The command signs withdrawals together with the end, and shows them before it asks.
+The first fix signed withdrawals together with the end. That left out `--end --from`, which can itself be taken back.
 
-## What is left
+`Settings::with` now combines halts by the strongest. A halt that is signed for another's own epoch still replaces it, or an upgrade would turn such a pause back into an end.
+`--pause` on an ended run is refused, since it would do nothing.
 
-An end with `--from` can itself be taken back, and must then have no effect at all, so it withdraws nothing. Protocol version 3000 has no withdrawals.
-To let an end count over a later pause would change which seals are valid, and needs a new version. The command names the pause that is still set.
+Seals of older versions keep their reading. For such a run `amend` refuses to sign an end before a pause, in either order, and names `--upgrade`.
+It also refuses a halt before one of version 3000's resumes that took another back, since a skip can come to that too.
 
 ## Tests
 
-`a_pause_that_was_set_for_later_does_not_undo_an_end`, and the expected failure `nor_one_that_was_set_for_an_epoch`, in `crates/cli/src/amend/tests.rs`.
-
-## Cost
-
-After `--end` and `--resume`, the pause must be set again.
+`nor_one_that_was_set_for_an_epoch` and the two after it, in `crates/cli/src/amend/tests.rs`.

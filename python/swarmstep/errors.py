@@ -41,6 +41,17 @@ class JobError(SwarmstepError):
     """A run's job cannot be prepared, or cannot be trained on this machine."""
 
 
+class JobChangedError(SwarmstepError):
+    """The organiser has replaced the job that `swarmstep train` is running, so the peer has left."""
+
+    def __init__(self, job_name: str) -> None:
+        super().__init__(job_name)
+        self.job_name = job_name
+
+    def __str__(self) -> str:
+        return "the organiser has replaced the run's job: `swarmstep train` shows the new one"
+
+
 class LinkTooSlowError(SwarmstepError):
     """The link cannot carry one update an epoch, so the peer has left."""
 

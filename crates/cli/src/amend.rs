@@ -3,6 +3,7 @@
 mod changes;
 mod close;
 mod forecast;
+mod job;
 #[cfg(test)]
 mod tests;
 pub mod through_orders;
@@ -20,7 +21,7 @@ use swarmstep_node::visit::Visit;
 use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Footing, Quorum, Seal, Settings, VERSION};
 
-use self::changes::{Changes, check_fit};
+use self::changes::{Changes, Mistake, check_fit};
 use self::forecast::Forecast;
 use crate::Failure;
 use crate::orders::{self, Options};
@@ -78,10 +79,11 @@ enum Problem {
 }
 
 impl Command {
-    pub fn execute(self) -> Result<ExitCode, Failure> {
+    pub fn execute(mut self) -> Result<ExitCode, Failure> {
         let options = &self.options;
         let (mut visit, quorum) = options.visit(None, Visit::quorum)?;
         let charter = visit.charter().charter().clone();
+        self.changes.job.read(&charter)?;
         let footing = match quorum? {
             Quorum::Unknown => return Err(orders::Problem::NoAnswer.into()),
             Quorum::Working | Quorum::InReach => visit.footing(PATIENCE)?,
@@ -102,7 +104,13 @@ impl Command {
         let footing = if is_unpasted && is_other { theirs } else { ours };
         options.refuse_overruled_peers(&visit)?;
         let run = Forecast::new(&charter, &footing);
-        let added = self.changes.still_to_sign(&run).inspect_err(|_| {
+        let to_sign = self.changes.still_to_sign(&run);
+        // The amendment may have been delivered without its text.
+        if to_sign == Err(Mistake::NoChange) && self.changes.job.text().is_some() {
+            println!("The run has that job already, so nothing was signed.");
+            return self.changes.job.deliver(&mut visit).map(|()| ExitCode::SUCCESS);
+        }
+        let added = to_sign.inspect_err(|_| {
             for &amendment in run.unsealed() {
                 let change = words::pending(&run.list, amendment);
                 eprintln!("Signed earlier, and NOT CONFIRMED: {change}. `swarmstep amend` with no change delivers it.");
@@ -118,6 +126,9 @@ impl Command {
         entries
             .filter(|(_, (_, onset))| added.is_empty() || onset.is_none())
             .for_each(|(line, _)| println!("  {line}"));
+        if self.changes.is_empty() || self.changes.upgrades() {
+            job::needs(&mut visit, head, self.changes.upgrades())?.iter().for_each(|line| println!("  {line}"));
+        }
         let unsealed = run.unsealed();
         for &amendment in unsealed {
             println!("  signed earlier, and to be delivered now: {}", words::pending(earlier.list(), amendment));
@@ -140,12 +151,14 @@ impl Command {
         };
         let new = head.course().amendments().list().len()..amendments.list().len();
         eprintln!("Delivering it, and waiting for the next seal. It goes on its way even if this is interrupted.");
+        self.changes.job.text().into_iter().for_each(|text| visit.bring_job_text(text.clone()));
         let head = visit.confirm(amendments.clone(), PATIENCE)?.ok_or(Problem::Unconfirmed)?;
         head.course().amendments().includes(&amendments).then_some(()).ok_or(Problem::Outranked)?;
         self.note_confirmed(&head)?;
         check_effect(&self.changes, &charter, head.course(), first_own..new.end)?;
         println!("Confirmed by a quorum. The run is at epoch {}{}.", head.epoch, words::halt(head.halt()));
         words::entries(&charter, head.course())[new].iter().for_each(|line| println!("  {line}"));
+        self.changes.job.deliver(&mut visit)?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -172,6 +185,7 @@ impl Command {
         }
         println!("{}", words::difference(&charter, &footing.amendments, &added));
         words::consequences(&Forecast::new(&charter, footing), &added).iter().for_each(|line| println!("  {line}"));
+        self.changes.job.consequences(&charter).iter().for_each(|line| println!("  {line}"));
         let basis = visit.basis();
         let request = |added| Request {
             basis: basis.clone(),

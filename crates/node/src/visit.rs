@@ -4,6 +4,7 @@
 
 mod amendments;
 mod follow;
+mod job_texts;
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};

@@ -8,6 +8,7 @@ mod in_force;
 mod init;
 pub mod office;
 mod recipe;
+mod replaced_job;
 
 pub use choice::{
     ADAMW_FINE_TUNING_RATE, MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners,
@@ -17,3 +18,4 @@ pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, JobChecker, JobPreparer, Recipe, RecipeError, prepare_jobs_with};
+pub use replaced_job::{Job, PartChecker, ReplaceError, check_job_parts_with};

@@ -42,8 +42,8 @@ pub use crate::types::anchor::{
 pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use crate::types::charter::uploads::Encoding;
 pub use crate::types::charter::{
-    Amended, Amendment, AmendmentError, Amendments, Change, Charter, Clauses, Halt, MAX_AMENDMENTS, Settings, Shape,
-    Staleness,
+    Amended, Amendment, AmendmentError, Amendments, Change, Charter, Clauses, Halt, JobText, MAX_AMENDMENTS, Settings,
+    Shape, Staleness,
 };
 pub use crate::types::contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
 pub use crate::types::ids::{

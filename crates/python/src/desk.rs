@@ -104,6 +104,12 @@ impl Desk {
         }
     }
 
+    /// The seal with which the run ends, if the node is at that.
+    pub fn last_seal(&self) -> Option<Seal> {
+        let papers = self.papers();
+        papers.adopted.clone().filter(|_| papers.last_state.is_some())
+    }
+
     /// The turn that brings the state with which the run ends, if the node is at that.
     pub fn last_turn(&self) -> Option<Turn> {
         let papers = self.papers();

@@ -8,6 +8,8 @@ use swarmstep_protocol::RowsError;
 pyo3::import_exception!(swarmstep.errors, DataSetError);
 pyo3::import_exception!(swarmstep.errors, FolderError);
 pyo3::import_exception!(swarmstep.errors, InvitationError);
+pyo3::import_exception!(swarmstep.errors, JobChangedError);
+pyo3::import_exception!(swarmstep.errors, JobError);
 pyo3::import_exception!(swarmstep.errors, LinkTooSlowError);
 pyo3::import_exception!(swarmstep.errors, ListenError);
 pyo3::import_exception!(swarmstep.errors, MonthlyCapError);

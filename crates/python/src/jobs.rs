@@ -10,18 +10,24 @@ use serde_json::json;
 use swarmstep::{Given, Limits};
 use swarmstep_node::visit::Visit;
 use swarmstep_node::{Config, MonthlyCap, Node, disk, find_invitation, look_up};
-use swarmstep_organiser::{Estimate, USUAL_OWNERS, memory_bytes};
-use swarmstep_protocol::Charter;
+use swarmstep_organiser::{Estimate, Job, USUAL_OWNERS, memory_bytes};
+use swarmstep_protocol::{Change, Charter, JobText};
 use swarmstep_tensor::{Codec, Hash};
 
 use crate::{describe, errors, patience};
 
 /// The first peer has nobody to ask, and a volunteer is waiting.
 const VISIT_PATIENCE: Duration = Duration::from_secs(5);
+const TEXT_PATIENCE: Duration = Duration::from_secs(20);
+/// `swarmstep train` puts the name of the job that it runs here, where a script's own processes find it too.
+pub const HELD_JOB: &str = "SWARMSTEP_JOB";
+
+const NO_TEXT: &str = "the organiser has replaced the run's job, and no peer in reach has the new one: try again later, or ask \
+    them to give that amendment again";
 
 /// As JSON: the run's job, who signed it, and what taking part costs. The charter's signature has been checked.
-/// Nothing is written, and no peer is started. Unless it `asks_swarm` and a peer answers, the traffic is the most that any
-/// amendment could make it.
+/// Nothing is written, and no peer is started. Unless a peer answers, the traffic is the most that any amendment could make
+/// it. The job is the one in force, unless a peer has given the `job_name` of another.
 #[pyfunction]
 pub fn preview(
     py: Python<'_>,
@@ -29,7 +35,7 @@ pub fn preview(
     folder: Option<PathBuf>,
     listen: Option<&str>,
     peers: Vec<String>,
-    asks_swarm: bool,
+    job_name: Option<String>,
 ) -> PyResult<String> {
     let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
     let folder = folder.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok).map_err(errors::of_folder)?;
@@ -46,13 +52,23 @@ pub fn preview(
         config.bootstrap = look_up(&peers).map_err(bad_value)?;
         let charter = Node::charter(&mut config).map_err(|error| errors::of_start(&error))?;
         let run = config.charter.as_ref().expect("the settings keep the charter").run();
-        let amended = asks_swarm.then(|| costliest_to_come(&config, &charter)).flatten();
+        let is_closed = disk::is_run_closed(&config.folder);
+        let asks = charter.clauses.job.is_some() && !is_closed;
+        let said = asks.then(|| ask_swarm(&config, &charter, job_name.as_deref())).flatten();
+        let Amended { costliest: amended, job: replaced } = said.unwrap_or_default();
+        let job = match &replaced {
+            None => Job::of(&charter),
+            Some((_, Some(text))) => Job::of(&charter).with(text),
+            Some((_, None)) => return Err(errors::JobError::new_err(NO_TEXT)),
+        };
         let estimate = amended.unwrap_or_else(|| Estimate::of(&charter.model, Codec::F32));
         let preview = json!({
             "name": charter.name,
             "run": run.id.to_string(),
             "organiser": Hash(run.organiser.0).to_string(),
-            "job": charter.clauses.job,
+            "job": charter.clauses.job.as_ref().map(|first| replaced.as_ref().map_or(first.clone(), |_| job.description())),
+            "job_name": name_of(replaced.map(|(digest, _)| digest)),
+            "has_old_loop": job.has_old_loop(),
             "folder": config.folder.to_string_lossy(),
             "parameters": charter.model.trained_values() + charter.model.fixed_values(),
             "target": charter.target.0,
@@ -62,18 +78,42 @@ pub fn preview(
             "epoch_bytes": estimate.mean_bytes(),
             "monthly_bytes": estimate.monthly(estimate.mean_bytes()),
             "max_monthly_bytes": caps.max_monthly_bytes,
-            "is_closed": disk::is_run_closed(&config.folder),
+            "is_closed": is_closed,
         });
         Ok(preview.to_string())
     })?
 }
 
-/// The estimate for the costliest codec that the run has or is set to have, if the swarm says.
-fn costliest_to_come(config: &Config, charter: &Charter) -> Option<Estimate> {
+/// The name of the job that has this text in place of the charter's, by which a peer is [held](HELD_JOB) to it.
+pub fn name_of(replaced: Option<Hash>) -> String {
+    replaced.map_or("first".into(), |digest| digest.to_string())
+}
+
+/// What the swarm says, or else the folder.
+#[derive(Default)]
+struct Amended {
+    /// The estimate for the costliest codec that the run has or is set to have, if the swarm says.
+    costliest: Option<Estimate>,
+    /// The digest of the text that has replaced part of the job, and that text if it is to be had.
+    job: Option<(Hash, Option<JobText>)>,
+}
+
+/// Takes the job that is `named`, or else that of the next epoch.
+fn ask_swarm(config: &Config, charter: &Charter, named: Option<&str>) -> Option<Amended> {
     let places = Vec::from_iter(config.bootstrap.iter().map(|&address| address.into()));
     let mut visit = Visit::begin(&config.folder, config.invitation.clone(), &places, config.dht.clone(), drop).ok()?;
-    let settings = visit.settings_to_come(VISIT_PATIENCE).ok()??;
-    settings.iter().map(|it| Estimate::of(&charter.model, it.codec)).max_by_key(Estimate::mean_bytes)
+    let (settings, are_sure) = visit.settings_to_come(VISIT_PATIENCE).ok()?;
+    let estimates = settings.iter().map(|it| Estimate::of(&charter.model, it.codec));
+    let costliest = estimates.max_by_key(Estimate::mean_bytes).filter(|_| are_sure);
+    let digest = match named {
+        Some(name) => {
+            let known = visit.amendments().ok()?.newest;
+            let jobs = known.list().iter().filter_map(|it| if let Change::Job(job) = it.change { job } else { None });
+            jobs.into_iter().find(|&it| name_of(Some(it)) == name)
+        }
+        None => settings[0].job,
+    };
+    Some(Amended { costliest, job: digest.map(|it| (it, visit.job_text(it, TEXT_PATIENCE).ok().flatten())) })
 }
 
 /// Has the folder remember what was given. Gives whether it does, and the cache's size if one was ever set.
@@ -144,6 +184,14 @@ pub fn check(charter: &Charter) -> Result<(), String> {
     Python::attach(|py| {
         let checked = py.import("swarmstep.jobs.prepare").and_then(|it| it.call_method1("check_tensors", texts));
         checked.map(drop).map_err(|error| error.value(py).to_string())
+    })
+}
+
+/// A [`swarmstep_organiser::PartChecker`].
+pub fn check_part(request: &str) -> Result<String, String> {
+    Python::attach(|py| {
+        let checked = py.import("swarmstep.jobs.prepare").and_then(|it| it.call_method1("check_part", (request,)));
+        checked.and_then(|it| it.extract::<String>()).map_err(|error| error.value(py).to_string())
     })
 }
 

@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use swarmstep::{Given, LEAVING_LIMIT};
 use swarmstep_node::status::{DropReason, Phase};
 use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
-use swarmstep_protocol::{Computed, Finish, Rows, Unsound, Update, Weight};
+use swarmstep_protocol::{Computed, Finish, Halt, Rows, Seal, Unsound, Update, Weight};
 use swarmstep_tensor::Hash;
 use swarmstep_watch::AboveBar;
 
@@ -25,10 +25,13 @@ use crate::loan::Share;
 use crate::sums::{Outcome, Serial};
 use crate::survey::{self, Parts, Survey};
 use crate::turn::{Plane, Turn};
-use crate::{describe, loan, patience};
+use crate::{describe, jobs, loan, patience};
 
 const CLOSED_UNCONFIRMED: &str = "the run has been closed, and no quorum has confirmed this peer's parameters as its \
     last: ask the organiser for the run's export";
+
+const END_UNCONFIRMED: &str = "the run had ended when this peer last heard, but no quorum of the voters answers now, so it \
+    may have been resumed: ask the organiser for the run's export, or start again once the others are online";
 
 /// A socket's other end, as Python writes it.
 type Dialled = (IpAddr, u16);
@@ -41,6 +44,8 @@ pub struct PyNode {
     no_route: JoinError,
     /// Whether it had seen the run closed before this start.
     is_run_closed: bool,
+    /// The name of the only job for which it takes turns, if `swarmstep train` has started it.
+    held_job: Option<String>,
     /// When it was first told to leave in a hurry.
     hurried_at: OnceLock<Instant>,
     /// Whether Ctrl-C ended its last wait. A loop that catches that and leaves is in a hurry too.
@@ -104,6 +109,7 @@ impl PyNode {
             life,
             search_patience,
             no_route,
+            held_job: std::env::var(jobs::HELD_JOB).ok(),
             hurried_at: OnceLock::new(),
             was_interrupted: AtomicBool::new(false),
         })
@@ -163,15 +169,22 @@ impl PyNode {
     /// Waits until the node wants a batch, or the run is over.
     fn wait(&self, py: Python<'_>) -> PyResult<Turn> {
         let (life, mut found_at) = (self.life()?, Instant::now());
+        // An end that the voters confirmed while the loop was in a batch may have been taken back since.
+        let mut is_end_stale = life.desk.last_seal().is_some();
+        let asked_at = Instant::now();
         let waited = patience::until(py, || {
             if let Some(outcome) = self.running().map(|life| life.desk.take_turn()).transpose() {
                 return Some(outcome);
             }
+            is_end_stale = is_end_stale && !life.desk.last_seal().is_some_and(|seal| self.does_end_stand(&seal));
             let finish = life.handle.finish();
             if finish == Some(Finish::LeaveUnconfirmed) {
                 return Some(Err(StoppedError::new_err(CLOSED_UNCONFIRMED)));
             }
-            if let Some(turn) = finish.and_then(|_| life.desk.last_turn()) {
+            if finish.is_some() && is_end_stale && asked_at.elapsed() > self.search_patience {
+                return Some(Err(StoppedError::new_err(END_UNCONFIRMED)));
+            }
+            if let Some(turn) = finish.filter(|_| !is_end_stale).and_then(|_| life.desk.last_turn()) {
                 return Some(Ok(turn));
             }
             if self.is_run_closed && life.handle.waiting().is_some() {
@@ -186,7 +199,13 @@ impl PyNode {
         });
         let is_interrupted = waited.as_ref().is_err_and(|error| error.is_instance_of::<PyKeyboardInterrupt>(py));
         self.was_interrupted.store(is_interrupted, Relaxed);
-        waited?
+        let turn = waited??;
+        let job = jobs::name_of(turn.job);
+        if self.held_job.as_ref().is_some_and(|held| *held != job) && turn.seal.halt().is_none() {
+            self.close(py, false)?;
+            return Err(errors::JobChangedError::new_err(job));
+        }
+        Ok(turn)
     }
 
     /// Whether the run is over, and if so whether it still needs this peer.
@@ -403,6 +422,11 @@ impl PyNode {
 }
 
 impl PyNode {
+    /// Whether the run still ends with this seal, by a read of the voters that begins now. A close is never taken back.
+    fn does_end_stand(&self, seal: &Seal) -> bool {
+        seal.halt() == Some(Halt::Closed) || self.life.desk.charter.go_on_alone || self.life.handle.has_all_saved(seal)
+    }
+
     fn is_out_of_time(&self) -> bool {
         self.hurried_at.get().is_some_and(|at| at.elapsed() >= LEAVING_LIMIT)
     }

@@ -6,7 +6,7 @@ use numpy::PyReadwriteArray1;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use swarmstep_protocol::{Charter, Epoch, Seal};
-use swarmstep_tensor::{Chunk, Model};
+use swarmstep_tensor::{Chunk, Hash, Model};
 
 use crate::threads;
 
@@ -40,6 +40,8 @@ pub struct Turn {
     /// Whether the run is over, so that this only brings its last state.
     #[pyo3(get)]
     is_last: bool,
+    /// The digest of the text that has replaced part of the run's job.
+    pub job: Option<Hash>,
     /// The seal of the state.
     pub seal: Seal,
     planes: (Plane, Plane),
@@ -63,6 +65,7 @@ impl Turn {
             batch_size: clauses.batch_size,
             loss_tolerance: clauses.loss_tolerance,
             is_last: false,
+            job: seal.course().settings(charter, seal.closed + 1).job,
             seal: seal.clone(),
             planes: (Plane::parameters(model, state), Plane(state[state.len() - fixed_chunks..].to_vec())),
         }

@@ -1,4 +1,4 @@
-"""Shows a volunteer what a run will do on their machine, and asks once."""
+"""Shows a volunteer what a run will do on their machine, and asks once for the run and for each of its scripts."""
 
 import json
 import tempfile
@@ -6,6 +6,7 @@ from argparse import ArgumentTypeError
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from .. import _core
 from ..errors import JobError
@@ -24,6 +25,10 @@ class Preview:
     run: str
     organiser: str
     job: str | None
+    """The one in force. An amendment may have replaced its script or its sources."""
+    job_name: str
+    """The word `first` for the charter's own, or else the SHA-256 of the text that has replaced that part."""
+    has_old_loop: bool
     folder: str
     parameters: int
     target: int
@@ -62,47 +67,65 @@ def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, ca
     agreed_cap = _agreed_cap(preview)
     if cap is None:
         cap = agreed_cap if preview.max_monthly_bytes is None else preview.max_monthly_bytes
-    if agreed_cap is None:
-        if not (allowed_script == job.digest if isinstance(job, Script) else yes):
-            _ask_to_join(job)
-        if cap is None:
-            cap = _ask_for_cap()
-    assert cap is not None
-    return cap
+    if not is_given(preview, job, yes, allowed_script):
+        _ask_to_join(job, has_cap=cap is not None)
+    return _ask_for_cap() if cap is None else cap
+
+
+def is_given(preview: Preview, job: Job, yes: bool, allowed_script: str | None) -> bool:
+    """Other sources for a model's shards need no new consent, since the shards' hashes stay."""
+    if isinstance(job, Script):
+        return allowed_script == job.digest or preview.job_name in _agreed_jobs(preview)
+    return yes or has_joined(preview)
+
+
+def has_joined(preview: Preview) -> bool:
+    return _agreed_cap(preview) is not None
 
 
 def record(preview: Preview, cap: int) -> None:
     """The cap is here too, for a folder that has lost its own record of it."""
-    if cap != _agreed_cap(preview):
-        _write(Path(preview.folder), preview.run, cap)
+    jobs = _agreed_jobs(preview)
+    if cap != _agreed_cap(preview) or preview.job_name not in jobs:
+        jobs = sorted({*jobs, preview.job_name})
+        _write(Path(preview.folder), {"run": preview.run, "max_monthly_bytes": cap, "jobs": jobs})
 
 
 def change_cap(folder: Path, cap: int) -> None:
     """Without this, the cap that was first agreed to would come back once it is lifted."""
+    with suppress(OSError, TypeError, ValueError):
+        _write(folder, json.loads((folder / CONSENT_FILE).read_text()) | {"max_monthly_bytes": cap})
+
+
+def _write(folder: Path, consent: dict[str, Any]) -> None:
+    _core.replace_file(str(folder / CONSENT_FILE), json.dumps(consent))
+
+
+def _agreed(preview: Preview) -> tuple[int | None, list[str]]:
+    """The cap, and the names of the jobs. The run's id is the hash of its charter, and so of its first job."""
     with suppress(OSError, KeyError, TypeError, ValueError):
-        _write(folder, json.loads((folder / CONSENT_FILE).read_text())["run"], cap)
-
-
-def _write(folder: Path, run: str, cap: int) -> None:
-    _core.replace_file(str(folder / CONSENT_FILE), json.dumps({"run": run, "max_monthly_bytes": cap}))
+        if (kept := json.loads(Path(preview.folder, CONSENT_FILE).read_text()))["run"] == preview.run:
+            return int(kept["max_monthly_bytes"]), list(kept.get("jobs", ["first"]))
+    return None, []
 
 
 def _agreed_cap(preview: Preview) -> int | None:
-    """The run's id is the hash of its charter, so consent to it is consent to this very job."""
-    with suppress(OSError, KeyError, TypeError, ValueError):
-        if (kept := json.loads(Path(preview.folder, CONSENT_FILE).read_text()))["run"] == preview.run:
-            return int(kept["max_monthly_bytes"])
-    return None
+    return _agreed(preview)[0]
 
 
-def _ask_to_join(job: Job) -> None:
+def _agreed_jobs(preview: Preview) -> list[str]:
+    return _agreed(preview)[1]
+
+
+def _ask_to_join(job: Job, has_cap: bool) -> None:
     if isinstance(job, Script):
         with tempfile.NamedTemporaryFile(prefix="swarmstep-", suffix=".py.txt", delete=False) as copy:
             copy.write(job.text.encode())
         say(f"Read the program first: a copy is in {copy.name}")
     if not can_ask():
         flag = f"--allow-script {job.digest}" if isinstance(job, Script) else "--yes"
-        raise JobError(f"there is no terminal to ask at: to agree, give {flag}, and a cap with --max-monthly")
+        more = "" if has_cap else ", and a cap with --max-monthly"
+        raise JobError(f"there is no terminal to ask at: to agree, give {flag}{more}")
     if ask("Take part? [y/N]").lower() not in ("y", "yes"):
         raise JobError("you did not agree, so nothing was run")
 

@@ -56,6 +56,17 @@ def answer(request: str) -> str:
     return json.dumps({"description": text, "rows": rows, "tensors": asdict(tensors)})
 
 
+def check_part(request: str) -> str:
+    """The script or the sources of an amendment, as the job would have them. Both are JSON."""
+    asked = json.loads(request)
+    if "script" in asked:
+        return json.dumps(_script(Path(asked["script"])).text)
+    sources = [_source(source, Path()) for source in asked["sources"]]
+    if any("\n" in source or "\r" in source for source in sources):
+        raise JobError("a source cannot have a line break")
+    return json.dumps(sources)
+
+
 def _prepare(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> tuple[Job, _Tensors]:
     for key, value in table.items():
         if key not in _KEYS:

@@ -1,24 +1,29 @@
 """`swarmstep train`: shows a run's job, asks, and trains."""
 
 import argparse
+import copy
 import functools
+import gc
 import json
 import math
 import os
 import sys
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from importlib.util import module_from_spec, spec_from_file_location
 from pathlib import Path
 
 from .. import _core
-from ..errors import JobError, MonthlyCapError
-from . import cache, consent, description, extras, options, pauses, synced
+from ..errors import JobChangedError, JobError, MonthlyCapError
+from . import cache, consent, description, extras, options, pauses, standby, synced
 from .consent import Preview
 from .description import LanguageModel, Script
-from .terminal import say
+from .terminal import can_ask, first_line, say
 
 _SCRIPT_MODULE = "organisers_script"
+_HELD_JOB = "SWARMSTEP_JOB"
+"""A peer that starts with this in its environment leaves, with `JobChangedError`, once the run has another job."""
 _MONTH_POLL_S = 60
 _CACHE_BYTES = 2_000_000_000
 _MODELS_OPTIONS = "hours", "step_aside", "device", "batch_size", "shards", "until_epoch", "held_out"
@@ -75,11 +80,24 @@ def main(words: list[str]) -> None:
     if ((folder := Path(given.dir or _core.default_folder(given.invitation))) / "invitation").exists():
         keep_limits(given, given.invitation, folder, given.no_upnp)
     say("Looking for the run...")
-    is_new = not (folder / consent.CONSENT_FILE).exists()
-    try:
-        preview = Preview(**json.loads(_core.preview(given.invitation, given.dir, given.listen, given.peer, is_new)))
-    except ValueError as error:
-        parser.error(f"--listen or --peer: {error}")
+    job_name = None
+    while True:
+        try:
+            preview = _core.preview(given.invitation, given.dir, given.listen, given.peer, job_name)
+        except ValueError as error:
+            parser.error(f"--listen or --peer: {error}")
+        try:
+            _take_part(Preview(**json.loads(preview)), copy.copy(given))
+            return
+        except JobChangedError as changed:
+            job_name = changed.job_name
+        finally:
+            os.environ.pop(_HELD_JOB, None)
+        say("The organiser has replaced the run's job, so the old one has stopped.")
+        _forget_job()
+
+
+def _take_part(preview: Preview, given: argparse.Namespace) -> None:
     if preview.is_closed:
         say(f'The run "{preview.name}" is over, and needs this peer no longer. Thank you.')
         return
@@ -94,14 +112,6 @@ def main(words: list[str]) -> None:
     elif any(vars(given)[name] for name in _MODELS_OPTIONS):
         raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
     consent.describe(preview, job)
-    cap = consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly)
-    synced.make_folder(Path(preview.folder), 0o700)
-    are_kept, cache_bytes = _core.keep_limits(
-        given.invitation, preview.folder, given.max_upload, cap, given.history, given.cache, given.no_upnp
-    )
-    consent.record(preview, cap)
-    given.cache = _CACHE_BYTES if cache_bytes is None else cache_bytes
-    caps = {"max_monthly_bytes": cap, "max_upload_bytes_per_s": given.max_upload, "history_bytes": given.history}
     settings = {
         "folder": preview.folder,
         "listen": given.listen,
@@ -109,7 +119,21 @@ def main(words: list[str]) -> None:
         "peers": given.peer,
         "upnp": not given.no_upnp,
     }
-    train = _script(job, Path(preview.folder)) if isinstance(job, Script) else _language_model(preview, job, given)
+    # The question may come at night, to every voter at once.
+    stays = (
+        consent.has_joined(preview) and can_ask() and not consent.is_given(preview, job, given.yes, given.allow_script)
+    )
+    with standby.meanwhile(given.invitation, **settings) if stays else nullcontext():
+        cap = consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly)
+    synced.make_folder(Path(preview.folder), 0o700)
+    are_kept, cache_bytes = _core.keep_limits(
+        given.invitation, preview.folder, given.max_upload, cap, given.history, given.cache, given.no_upnp
+    )
+    consent.record(preview, cap)
+    given.cache = _CACHE_BYTES if cache_bytes is None else cache_bytes
+    caps = {"max_monthly_bytes": cap, "max_upload_bytes_per_s": given.max_upload, "history_bytes": given.history}
+    os.environ[_HELD_JOB] = preview.job_name
+    train = _script(preview, job) if isinstance(job, Script) else _language_model(preview, job, given)
     while True:
         try:
             train(given.invitation, **settings, **caps)
@@ -140,8 +164,34 @@ def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namesp
     return functools.partial(trainer.train, pauses.Pauses(folder, given.hours, others), given.until_epoch or math.inf)
 
 
-def _script(script: Script, folder: Path) -> Callable[..., None]:
-    """Runs the charter's own text. The file is for tracebacks, and for a loader's workers to import."""
+def _forget_job() -> None:
+    """Frees its model, and closes any peer that it has left open."""
+    sys.modules.pop(_SCRIPT_MODULE, None)
+    gc.collect()
+
+
+def _script(preview: Preview, script: Script) -> Callable[..., None]:
+    if not preview.has_old_loop:
+        return _load(script, Path(preview.folder))
+
+    def train(invitation: str | None, **settings: object) -> None:
+        try:
+            _load(script, Path(preview.folder))(invitation, **settings)
+            return
+        except (JobChangedError, MonthlyCapError):
+            raise
+        except Exception as error:
+            say(f"The script has failed: {first_line(error)}")
+        say("It seems to have the old loop, so the organiser must replace it, with `swarmstep amend --script`.")
+        say("Until then this peer stays in the run without training.")
+        _forget_job()
+        standby.until_replaced(invitation, **settings)
+
+    return train
+
+
+def _load(script: Script, folder: Path) -> Callable[..., None]:
+    """Runs the signed text. The file is for tracebacks, and for a loader's workers to import."""
     path = folder / "job" / f"{_SCRIPT_MODULE}.py"
     path.parent.mkdir(exist_ok=True)
     path.write_bytes(script.text.encode())

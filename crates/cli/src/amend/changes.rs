@@ -10,6 +10,7 @@ use swarmstep_protocol::{
 use swarmstep_tensor::{Codec, Decay};
 
 use super::forecast::Forecast;
+use super::job::NewJob;
 use super::version_3000;
 
 #[derive(Args, Default)]
@@ -66,6 +67,8 @@ pub struct Changes {
     /// By what share a loss may fail the trainers' checks, such as 0.05
     #[arg(long, value_name = "SHARE", allow_negative_numbers = true)]
     loss_tolerance: Option<f64>,
+    #[command(flatten)]
+    pub job: NewJob,
     /// Save a checkpoint and close no more epochs. Trainers wait
     #[arg(long, group = "halt")]
     pause: bool,
@@ -253,6 +256,10 @@ impl Changes {
         }
     }
 
+    pub fn upgrades(&self) -> bool {
+        self.upgrade
+    }
+
     pub fn cools_down(&self) -> bool {
         self.cool_down.is_some()
     }
@@ -285,6 +292,7 @@ impl Changes {
             self.checkpoint_every.map(Change::CheckpointEvery),
             (self.batch_size.is_some() || self.any_batch_size).then_some(Change::BatchSize(self.batch_size)),
             self.loss_tolerance.map(|share| Change::LossTolerance(Some(share))),
+            self.job.change(),
             self.halt(),
             self.upgrade.then_some(Change::Version(VERSION)),
         ];

@@ -16,6 +16,8 @@ fn describe(change: Change) -> (&'static str, String) {
         Change::CheckpointEvery(epochs) => ("checkpoint_every", epochs.to_string()),
         Change::BatchSize(rows) => ("batch_size", rows.map_or("any".into(), |rows| rows.to_string())),
         Change::LossTolerance(share) => ("loss_tolerance", share.map_or("usual".into(), |share| share.to_string())),
+        Change::Job(None) => ("job", "as first signed".into()),
+        Change::Job(Some(digest)) => ("job", format!("the text with the SHA-256 {digest}")),
         Change::Halt(None) => ("the run", "going on".into()),
         Change::Halt(Some(Halt::Paused)) => ("the run", "paused".into()),
         Change::Halt(Some(Halt::Ended)) => ("the run", "ended".into()),
@@ -54,7 +56,7 @@ pub fn halt(halt: Option<Halt>) -> String {
 /// The settings of the epoch after a seal, one to a line.
 pub fn settings(charter: &Charter, seal: &Seal) -> Vec<String> {
     let values = seal.course().settings(charter, seal.closed + 1).values().into_iter();
-    let named = values.filter(|value| !matches!(value, Change::Halt(_))).map(describe);
+    let named = values.filter(|value| !matches!(value, Change::Halt(_) | Change::Job(None))).map(describe);
     named.map(|(name, value)| format!("{name:<16}  {value}")).collect()
 }
 

@@ -176,7 +176,7 @@ fn raise_format_for<'a>(folder: &Path, records: impl IntoIterator<Item = &'a Anc
     let needed = |it: &Anchor| match &it.proof {
         Proof::Charter | Proof::Organiser(_) | Proof::Votes(_) | Proof::Founder(_) | Proof::Overruled(_) => None,
         Proof::Amendments(amendments) => Some(amendments.folder_format()),
-        Proof::OrderUnder { .. } => Some(8),
+        Proof::OrderUnder { .. } | Proof::Job(_) => Some(8),
         _ => Some(5),
     };
     records.into_iter().filter_map(needed).max().map_or(Ok(()), |needed| format::raise(folder, needed))

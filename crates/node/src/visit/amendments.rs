@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Amendments, Anchor, AnchorBody, Charter, Course, PeerKey, Proof, Seal, Settings};
+use swarmstep_protocol::{Amendments, Anchor, AnchorBody, Charter, Course, Epoch, PeerKey, Proof, Seal, Settings};
 
 use super::{FetchError, Visit};
 use crate::Ed25519Verifier;
@@ -58,17 +58,18 @@ impl Visit {
         amendments.check(self.charter.charter(), &PeerKey(self.charter.run().organiser.0), &Ed25519Verifier).is_ok()
     }
 
-    /// The settings of the next epoch, and of each later one at which they are to change. A cool-down's steps are not worked
-    /// out. `None` if no peer answers within `patience`, or one keeps its amendments back.
-    pub fn settings_to_come(&mut self, patience: Duration) -> Result<Option<Vec<Settings>>, FetchError> {
+    /// The settings of the next epoch, and then of each later one at which they are to change. A cool-down's steps are not worked
+    /// out. With them comes whether they are sure: not if no peer answers within `patience`, or one keeps its amendments back.
+    pub fn settings_to_come(&mut self, patience: Duration) -> Result<(Vec<Settings>, bool), FetchError> {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);
         let epoch =
             self.until(|visitor| Some(visitor.run_epoch()).filter(|it| it.is_some() || clock.now() > deadline))?;
-        let (known, next) = (self.amendments()?, epoch.unwrap_or_default().next());
+        let last_here = crate::disk::last_epoch::read(&self.folder).map(Epoch);
+        let (known, next) = (self.amendments()?, epoch.max(last_here).unwrap_or_default().next());
         let list = known.newest.list();
         let at = |epoch| Settings::under(self.charter.charter(), list, |at| (list[at].from <= epoch).then_some(0));
-        let epochs = list.iter().map(|it| it.from).filter(|&from| from > next).chain([next]);
-        Ok((self.has_answer() && known.is_whole()).then(|| epochs.map(at).collect()))
+        let epochs = [next].into_iter().chain(list.iter().map(|it| it.from).filter(|&from| from > next));
+        Ok((epochs.map(at).collect(), self.has_answer() && known.is_whole()))
     }
 
     /// Those of an anchored seal, if a peer shows that within `patience`.

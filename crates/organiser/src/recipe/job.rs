@@ -34,7 +34,7 @@ pub fn prepare_jobs_with(preparer: JobPreparer, checker: JobChecker) {
     CHECKER.get_or_init(|| checker);
 }
 
-/// Refuses a finished charter whose job does not fit its tensors. A job cannot be amended.
+/// Refuses a finished charter whose job does not fit its tensors. No amendment can mend that.
 pub(super) fn check(charter: &Charter) -> Result<(), Flaw> {
     let checker = CHECKER.get().filter(|_| charter.clauses.job.is_some());
     checker.map_or(Ok(()), |checker| checker(charter).map_err(Flaw::Job))

@@ -125,6 +125,8 @@ impl Peer {
                 id.into_iter().for_each(|id| self.on_delivered(from, id));
             }
             AnchorMessage::Amendments(amendments) => self.on_amendments(from, amendments),
+            AnchorMessage::AskJob(digest) => self.on_ask_job(from, digest),
+            AnchorMessage::Job(text) => self.on_job(text),
             AnchorMessage::Read(number, read) => self.on_read(from, number, read),
             AnchorMessage::Confirmation(confirmation) => self.on_confirmation(from, &confirmation),
             AnchorMessage::Call(call) => {

@@ -7,6 +7,7 @@ mod broadcast;
 pub(crate) mod finish;
 mod fork_choice;
 mod inbox;
+mod job_texts;
 pub(crate) mod lender;
 mod log_gaps;
 mod missed_seals;
@@ -97,6 +98,7 @@ pub struct Peer {
     filling: Filling,
     /// In which round it last told which leaders of how many amendments.
     amendments_timer: ReportTimer<(RoundId, Vec<PeerId>, usize)>,
+    job_texts: job_texts::JobTexts,
     /// Since when it has known that the run is closed, and could not go by a seal that says so.
     unsealed_close_at: Option<Time>,
     missed_seals: MissedSeals,
@@ -171,6 +173,7 @@ impl Peer {
             refused_logs: BTreeMap::new(),
             filling: Filling::default(),
             amendments_timer: ReportTimer::default(),
+            job_texts: Default::default(),
             unsealed_close_at: None,
             missed_seals: MissedSeals::default(),
             log_gaps: LogGaps::default(),
@@ -398,6 +401,7 @@ impl Peer {
             self.follow_course();
         }
         self.pass_amendments_on();
+        self.ask_for_job_texts();
         if self.life == Life::Running {
             self.assure();
         }

@@ -8,8 +8,10 @@ use swarmstep_protocol::{
 };
 
 use crate::RECOVERY;
+use crate::forger::kind;
 use crate::histories::Paced;
 use crate::known_issues::{crowd, wait};
+use crate::reads::read;
 use crate::swarm::{Letter, ORGANISER, Swarm, charter, id};
 
 const LONER: usize = 4;
@@ -85,9 +87,11 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
     swarm.set_trainer(loner, Paced(Duration::from_millis(10)));
     let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(1000 * epochs)]));
     deliver(&mut swarm, other, &ours);
-    deliver(&mut swarm, loner, &rival);
-    wait(&mut swarm, RECOVERY);
-    assert!(has_sealed(swarm.peer(other), &ours) && has_sealed(swarm.peer(loner), &rival));
+    swarm.inject(Letter { from: other, to: loner, message: Message::amendments(rival.clone()), payload: None });
+    wait(&mut swarm, Duration::from_secs(30));
+    assert!(has_sealed(swarm.peer(other), &ours), "seed {seed}, peer {loner}");
+    let has_rival = |swarm: &Swarm| has_sealed(swarm.peer(loner), &rival);
+    assert!(swarm.run(RECOVERY, has_rival, |_, _| {}), "seed {seed}, peer {loner}");
 
     let newest = swarm.peer(other).anchors().newest();
     let (floor, head) = if is_rollback { (floor, None) } else { (floor, Some(floor.rank)) };
@@ -96,13 +100,16 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
     let named = if is_named { ours.clone() } else { Amendments::default() };
     let order = Anchor::order_under(body, &[].into(), &named, |digest| FakeSigner(ORGANISER).sign(digest));
     for to in 0..=LONER {
-        swarm.inject(Letter { from: 3, to, message: Message::order(order.clone()), payload: None });
+        swarm.inject(Letter { from: usize::from(to == 0), to, message: Message::order(order.clone()), payload: None });
     }
     // The loner is given time to seal first, and then to find its list on its disk.
     wait(&mut swarm, Duration::from_secs(1));
     if seed % 2 == 1 {
         swarm.reboot(loner);
     }
+    // All meet before the first anchor, which would otherwise settle it.
+    swarm.tamper = Box::new(|it| Some(it).filter(|it| !kind(&it.message).starts_with("Anchoring.Call")));
+    wait(&mut swarm, Duration::from_secs(30));
     swarm.tamper = Box::new(Some);
     let is_anchored =
         |peer: &Peer| peer.anchors().id().number > 0 && peer.anchors().newest().backed.closed > floor.rank.closed + 3;
@@ -228,16 +235,21 @@ fn a_peer_that_slept_through_a_resume_is_not_told_of_the_old_end() {
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 520")]
-fn a_peer_that_is_cut_off_through_a_resume_stops_telling_of_the_old_end() {
+fn a_peer_that_is_cut_off_through_a_resume_cannot_confirm_the_old_end_for_its_loop() {
     let mut swarm = crowd(0, charter(), LONER + 1, Duration::from_millis(200));
     halt_now(&mut swarm, &[Halt::Ended]);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}));
+    let end = swarm.peer(LONER).snapshot().tip;
+    // A loop that comes for the end after its peer has reached it is told only if such a read holds.
+    let confirms = |swarm: &mut Swarm, number| read(swarm, LONER, number).is_some_and(|floor| floor.is_under(&end));
+    assert!(confirms(&mut swarm, 1));
     swarm.tamper = Box::new(|it| ((it.from == LONER) == (it.to == LONER)).then_some(it));
     deliver(&mut swarm, 0, &signed(ORGANISER, Epoch(1), &[Change::Halt(Some(Halt::Ended)), Change::Halt(None)]));
     let has_saved_more = |swarm: &Swarm| swarm.peer(0).anchors().saved() > swarm.peer(LONER).anchors().saved();
     assert!(swarm.run(3 * RECOVERY, has_saved_more, |_, _| {}));
-    assert!(swarm.peer(LONER).snapshot().finish.is_none(), "known issue WRONG 520");
+    assert!(!confirms(&mut swarm, 2));
+    swarm.tamper = Box::new(Some);
+    assert!((3..20).all(|number| !confirms(&mut swarm, number)));
 }
 
 /// Whether a peer that has slept through the end is told of it, when only the first peer is left.

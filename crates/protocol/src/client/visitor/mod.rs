@@ -4,6 +4,7 @@
 mod amendments;
 mod choice;
 mod end;
+mod job_texts;
 mod keepers;
 mod orders;
 mod warrants;
@@ -30,7 +31,7 @@ use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::wire::action::Action;
 use crate::wire::event::Event;
-use crate::wire::message::{Borrow, Label, Message, Visit};
+use crate::wire::message::{AnchorMessage, Borrow, Label, Message, Visit};
 use crate::wire::note::Refusal;
 
 /// The visit fails after this long without a new chunk, or a new part of a long log. That outlasts a fresh anchor, and gives a holder that cannot be
@@ -69,6 +70,7 @@ pub struct Visitor {
     /// The warrant that it is delivering.
     warrant: Option<Warrant>,
     amending: Amending,
+    job_text: Option<job_texts::WantedText>,
 }
 
 impl Visitor {
@@ -91,6 +93,7 @@ impl Visitor {
             order: None,
             warrant: None,
             amending: Amending::default(),
+            job_text: None,
         }
     }
 
@@ -239,12 +242,18 @@ impl Visitor {
                     }
                 }
             }
+            (Message::Anchoring(message), None) => {
+                if let AnchorMessage::Job(text) = *message {
+                    self.on_job_text(from, text);
+                }
+            }
             (Message::Visit(visit), None) => match *visit {
                 Visit::Catalogue(catalogue) => {
                     self.survey.on_catalogue(from, *catalogue)?;
                     self.seek(from);
                     self.borrow(from);
                     self.amend(from);
+                    self.exchange_job_text(from);
                     self.ask_to_reserve(from);
                     self.bring_up_to_date(from);
                 }

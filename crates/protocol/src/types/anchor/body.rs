@@ -13,7 +13,7 @@ use super::voters::{HOLDERS, Voter, Voters};
 use super::votes::Certificate;
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
-use crate::types::charter::{Amendments, Charter};
+use crate::types::charter::{Amendments, Charter, JobText};
 use crate::types::ids::{Epoch, FileId, InvitationId, PeerKey, RoundId};
 use crate::types::keys::Signature;
 use crate::types::seal::{Ballot, Seal};
@@ -434,6 +434,8 @@ pub enum Proof {
         /// The organiser's.
         signature: Signature,
     },
+    /// None: this is how a peer stores a text that an amendment names. It is never sent.
+    Job(JobText),
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.

@@ -77,6 +77,8 @@ pub enum Change {
     BatchSize(Option<u64>),
     /// See [`Clauses::loss_tolerance`](super::Clauses::loss_tolerance).
     LossTolerance(Option<f64>),
+    /// The [digest](super::JobText::digest) of the text that replaces the job's script or its sources. `None` is the charter's.
+    Job(Option<Hash>),
 }
 
 /// One change, and the first epoch that it is meant for.
@@ -134,6 +136,8 @@ pub enum AmendmentError {
     BatchSize(u64),
     #[error("the tolerance must be a finite share above 0, such as 0.05")]
     LossTolerance,
+    #[error("this run has no job, so its volunteers run programs of their own: send them the new one")]
+    NoJob,
 }
 
 impl Change {
@@ -155,6 +159,7 @@ impl Change {
             Self::CoolDown { steps, final_rate } => (steps > 0 && is_rate(final_rate), AmendmentError::Curve),
             Self::BatchSize(Some(rows)) => ((1..=most_rows).contains(&rows), AmendmentError::BatchSize(most_rows)),
             Self::LossTolerance(Some(share)) => (share > 0.0 && share.is_finite(), AmendmentError::LossTolerance),
+            Self::Job(_) => (charter.clauses.job.is_some(), AmendmentError::NoJob),
             Self::BatchSize(None) | Self::LossTolerance(None) => return Ok(()),
             Self::WarmupSteps(_) | Self::StableSteps(_) | Self::Shape(_) | Self::Withdraw(_) => return Ok(()),
             Self::Codec(_) | Self::ClipNorm(None) | Self::Halt(_) | Self::Version(_) => return Ok(()),
@@ -170,7 +175,7 @@ impl Change {
             Halt(_) | Version(_) => 3000,
             WarmupSteps(_) | StableSteps(_) | Shape(_) | DecaySteps(_) | FinalRate(_) => 3001,
             CoolDown { .. } | Withdraw(_) => 3001,
-            BatchSize(_) | LossTolerance(_) => 3003,
+            BatchSize(_) | LossTolerance(_) | Job(_) => 3003,
         }
     }
 
@@ -215,6 +220,18 @@ impl Amendments {
             Some(3001..) => 6,
             _ => 5,
         }
+    }
+
+    /// The digests of the job's texts that are in force at an `epoch`, or will be later.
+    pub fn jobs_from(&self, epoch: Epoch) -> Vec<Hash> {
+        let mut digests = Vec::new();
+        for at in Amendment::in_order(&self.list, |_| true) {
+            if let Amendment { from, change: Change::Job(digest) } = self.list[at] {
+                digests.retain(|_| from > epoch);
+                digests.extend(digest);
+            }
+        }
+        digests
     }
 
     /// Whether it has all of `earlier`, and so was signed with those in mind.

@@ -1,7 +1,7 @@
 //! The settings that amendments can change, and what each change does to them.
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Codec, Decay, Schedule};
+use swarmstep_tensor::{Codec, Decay, Hash, Schedule};
 
 use super::{Amendment, Change, Charter, Clauses, Halt};
 use crate::types::ids::Samples;
@@ -52,6 +52,7 @@ pub struct Settings {
     pub version: u32,
     pub batch_size: Option<u64>,
     pub loss_tolerance: Option<f64>,
+    pub job: Option<Hash>,
 }
 
 impl Settings {
@@ -59,7 +60,18 @@ impl Settings {
     pub fn of(charter: &Charter) -> Self {
         let &Charter { ref model, target, codec, checkpoint_every, ref clauses, .. } = charter.original();
         let (schedule, &Clauses { clip_norm, version, batch_size, loss_tolerance, .. }) = (*model.schedule(), clauses);
-        Self { schedule, target, codec, clip_norm, checkpoint_every, halt: None, version, batch_size, loss_tolerance }
+        Self {
+            schedule,
+            target,
+            codec,
+            clip_norm,
+            checkpoint_every,
+            halt: None,
+            version,
+            batch_size,
+            loss_tolerance,
+            job: None,
+        }
     }
 
     /// The settings under those of a `list` that have begun. `began` says after how many updates the one at a place did.
@@ -81,7 +93,7 @@ impl Settings {
     }
 
     /// Each of them, as the change that would set it.
-    pub fn values(self) -> [Change; 10] {
+    pub fn values(self) -> [Change; 11] {
         let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
         [
             Change::PeakRate(peak_rate),
@@ -92,6 +104,7 @@ impl Settings {
             Change::CheckpointEvery(self.checkpoint_every),
             Change::BatchSize(self.batch_size),
             Change::LossTolerance(self.loss_tolerance),
+            Change::Job(self.job),
             Change::Halt(self.halt),
             Change::Version(self.version),
         ]
@@ -126,6 +139,7 @@ impl Settings {
             Change::Codec(codec) => self.codec = codec,
             Change::ClipNorm(norm) => self.clip_norm = norm,
             Change::CheckpointEvery(epochs) => self.checkpoint_every = epochs,
+            Change::Job(digest) => self.job = digest,
             Change::BatchSize(rows) => self.batch_size = rows,
             Change::LossTolerance(share) => self.loss_tolerance = share,
             // Even an ended run skips to the epoch of a peer that has trained apart, and a pause may be set for that.

@@ -12,7 +12,7 @@ use crate::types::anchor::{
 };
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, Rank};
-use crate::types::charter::Amendments;
+use crate::types::charter::{Amendments, JobText};
 use crate::types::seal::Ballot;
 use crate::types::time::Millis;
 
@@ -53,6 +53,10 @@ pub enum AnchorMessage {
     /// It goes before each report of a voter that, since its start, lets the voters be no more than two. From version 3001.
     /// It also goes before any anchor that was made on such a voter's word.
     InDoubt,
+    /// Asks for the text that an amendment names by this digest. One who lacks it does not answer. From version 3003.
+    AskJob(Hash),
+    /// Such a text. As an answer, it shows that the sender has it on its disk.
+    Job(JobText),
 }
 
 /// See [`AnchorMessage::Read`].

@@ -5,7 +5,7 @@ mod orders;
 mod shortcut;
 mod warrant;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use super::body::{Anchor, AnchorBody, AnchorId, Order, Proof, Tier};
 use super::voters::{Voter, Voters};
 use super::votes::{Certificate, Phase};
 use crate::types::branch::{Checkpoint, Rank};
-use crate::types::charter::{Amendments, Charter};
+use crate::types::charter::{Amendments, Charter, JobText};
 use crate::types::ids::{Epoch, PeerKey, RoundId};
 use crate::types::keys::Verifier;
 use crate::types::seal::Seal;
@@ -78,6 +78,8 @@ pub struct AnchorLog {
     /// The orders and warrants of other logs that it has been shown since its start.
     rivals: Vec<Anchor>,
     amendments: Amendments,
+    /// The texts that those name, by their digests, as far as it has them.
+    job_texts: BTreeMap<Hash, JobText>,
 }
 
 impl AnchorLog {
@@ -104,6 +106,7 @@ impl AnchorLog {
             was_order_partial: false,
             rivals: Vec::new(),
             amendments: Amendments::default(),
+            job_texts: BTreeMap::new(),
         }
     }
 

@@ -116,14 +116,16 @@ impl AnchorLog {
 
     /// Adds the handovers, shortcuts and warrants that this peer accepted in earlier lives, in the order in which it wrote them.
     pub(crate) fn restore_all(&mut self, records: Vec<Anchor>) {
-        let is_anchor =
-            |it: &Anchor| !matches!(it.proof, Proof::Overruled(_) | Proof::Warrant(_) | Proof::Amendments(_));
+        let is_anchor = |it: &Anchor| {
+            !matches!(it.proof, Proof::Overruled(_) | Proof::Warrant(_) | Proof::Amendments(_) | Proof::Job(_))
+        };
         let (mut written, others): (Vec<_>, Vec<_>) = records.into_iter().partition(is_anchor);
         written.iter().for_each(|anchor| _ = self.restore(anchor.clone()));
         for record in others {
             match record.proof {
                 Proof::Warrant(warrant) => self.keep_warrant(*warrant),
                 Proof::Amendments(amendments) => self.amendments = *amendments,
+                Proof::Job(text) => _ = self.job_texts.insert(text.digest(), text),
                 _ => {}
             }
         }

@@ -1,0 +1,109 @@
+//! Replacing a job's script or its sources, and saying when an upgrade calls for that.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use swarmstep_node::visit::Visit;
+use swarmstep_organiser::{Job, ReplaceError};
+use swarmstep_protocol::{Change, Charter, JobText, Seal};
+
+use super::PATIENCE;
+use crate::Failure;
+
+/// Every peer should have the text, and one is enough.
+const ASKING_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Args, Default)]
+pub struct NewJob {
+    /// Replace the job's script by this file. Each volunteer must agree to it
+    #[arg(long, value_name = "FILE")]
+    script: Option<PathBuf>,
+    /// Replace the URLs or folders from which volunteers fetch the job's shards
+    #[arg(long, value_name = "PLACE", num_args = 1.., conflicts_with = "script")]
+    sources: Vec<String>,
+    /// What they come to, once they have been read.
+    #[arg(skip)]
+    read: Option<(Change, JobText)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("THE VOLUNTEERS CANNOT TRAIN YET: no peer has stored the job's new text. Run the same command again")]
+struct NotKept;
+
+impl NewJob {
+    /// Reads and checks what the options name.
+    pub fn read(&mut self, charter: &Charter) -> Result<(), ReplaceError> {
+        let job = Job::of(charter);
+        let text = match &self.script {
+            Some(path) => job.text_for_script(path)?,
+            None if !self.sources.is_empty() => job.text_for_sources(&self.sources)?,
+            None => return Ok(()),
+        };
+        self.read = Some((Change::Job((job.text().as_ref() != Some(&text)).then(|| text.digest())), text));
+        Ok(())
+    }
+
+    pub fn change(&self) -> Option<Change> {
+        self.read.as_ref().map(|(change, _)| *change)
+    }
+
+    /// The text that the peers need. They have the charter's own.
+    pub fn text(&self) -> Option<&JobText> {
+        self.read.as_ref().filter(|(change, _)| *change != Change::Job(None)).map(|(_, text)| text)
+    }
+
+    /// Sees to it that peers have that text on their disks. They must have the amendment that names it.
+    pub fn deliver(&self, visit: &mut Visit) -> Result<(), Failure> {
+        let Some(text) = self.text() else { return Ok(()) };
+        visit.bring_job_text(text.clone());
+        match visit.keepers_of_job_text(PATIENCE)? {
+            0 => return Err(NotKept.into()),
+            keepers => println!("The new text is on the disks of {keepers} of the peers, who pass it on."),
+        }
+        Ok(())
+    }
+
+    /// What it will do that its digest does not show.
+    pub fn consequences(&self, charter: &Charter) -> Vec<&'static str> {
+        let Some((_, text)) = &self.read else { return Vec::new() };
+        let job = Job::of(charter).with(text);
+        let consent = "Each volunteer's `swarmstep train` stops the old script there, and runs this one once they have agreed to \
+            it. Without a terminal it exits, so tell them beforehand to give --allow-script with that hash.";
+        let old_loop = "THIS SCRIPT SEEMS TO HAVE THE OLD LOOP, with step(), which this release refuses.";
+        [(job.script().is_some(), consent), (job.has_old_loop(), old_loop)]
+            .into_iter()
+            .filter_map(|(is, line)| is.then_some(line))
+            .collect()
+    }
+}
+
+/// What the job after a seal still needs, for trainers of this release.
+pub fn needs(visit: &mut Visit, head: &Seal, is_upgrade: bool) -> Result<Vec<String>, Failure> {
+    let (charter, mut lines) = (visit.charter().charter().clone(), Vec::new());
+    let (settings, mut job) = (head.course().settings(&charter, head.closed + 1), Job::of(&charter));
+    let mut is_known = settings.job.is_none();
+    for digest in head.course().amendments().jobs_from(head.epoch.next()) {
+        match visit.job_text(digest, ASKING_PATIENCE)? {
+            Some(text) => (job, is_known) = (job.with(&text), true),
+            None => lines.push(format!(
+                "NO PEER IN REACH HAS THE JOB'S TEXT {digest:.8}, which volunteers need: give that --script or --sources again."
+            )),
+        }
+    }
+    if is_known && job.has_old_loop() {
+        let first = if settings.version < 3003 && !is_upgrade { "`swarmstep amend --upgrade`, and then " } else { "" };
+        lines.push(format!(
+            "THE RUN NEEDS A NEW SCRIPT: its signed one seems to have the old loop, with step(), which this release refuses. \
+             Change it to minimize(), as CHANGELOG.md shows. Then give {first}`swarmstep amend --script FILE`."
+        ));
+    }
+    if is_upgrade && settings.version < 3003 && !job.has_sources() {
+        lines.push(
+            "Trainers now check their loss. If the rows of a batch affect each other in it, as with a contrastive loss or mixup, \
+             they are refused until you give `swarmstep amend --batch-size ROWS`. A large router loss needs --loss-tolerance."
+                .into(),
+        );
+    }
+    Ok(lines)
+}

@@ -1,0 +1,37 @@
+//! The texts with which amendments have replaced a job's script or its sources.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{JobText, Proof};
+use swarmstep_tensor::Hash;
+
+use super::{FetchError, Visit};
+use crate::disk;
+
+impl Visit {
+    /// The text with this digest: from its own folder, or else from a peer that answers within `patience`.
+    pub fn job_text(&mut self, digest: Hash, patience: Duration) -> Result<Option<JobText>, FetchError> {
+        let records = disk::read_votes(&self.folder).unwrap_or_default().1.into_iter();
+        let mut own = records.filter_map(|it| if let Proof::Job(text) = it.proof { Some(text) } else { None });
+        if let Some(text) = own.find(|text| text.digest() == digest) {
+            return Ok(Some(text));
+        }
+        let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        self.visitor.ask_for_job_text(digest);
+        self.until(|visitor| Some(visitor.job_text().cloned()).filter(|it| it.is_some() || clock.now() > deadline))
+    }
+
+    /// Has a text go to the peers with the amendments that it delivers.
+    pub fn bring_job_text(&mut self, text: JobText) {
+        self.visitor.deliver_job_text(text);
+    }
+
+    /// Waits so long at most for enough peers to have that on their disks, and says how many do.
+    pub fn keepers_of_job_text(&mut self, patience: Duration) -> Result<usize, FetchError> {
+        let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        self.until(|visitor| {
+            let (keepers, are_enough) = visitor.keepers_of_job_text();
+            (are_enough || clock.now() > deadline).then_some(keepers)
+        })
+    }
+}
