@@ -15,4 +15,5 @@
 //! read. Folders that older releases wrote are in `crates/cli/tests/stored`, and every later release must open them.
 
 pub(crate) mod checkpoint_record;
+mod legacy;
 pub(crate) mod vote_file;

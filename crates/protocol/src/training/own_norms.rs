@@ -86,10 +86,8 @@ impl OwnNorms {
             let range = self.memory.range(self.newest.filter(|_| is_at_work).map(|(_, norm)| norm));
             // After so many zeros, what came before them is no longer usual.
             PastNorms::WithRange(usual.filter(|_| range.most != Some(Norm::ZERO)), spikes, range, reference)
-        } else if cx.charter.speaks_3001() && last.is_some() {
-            PastNorms::WithSpikes(usual, spikes)
         } else {
-            usual.map_or(PastNorms::Unknown, PastNorms::Usual)
+            PastNorms::without_range(&cx.charter, usual, last.map(|_| spikes))
         };
         NormReport { offered, last, past }
     }

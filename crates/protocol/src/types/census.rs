@@ -82,7 +82,7 @@ impl Census {
         Some(Standard { least, ..self.standard_by(MedianNorm { norm, trainers: trainers as u32 }) })
     }
 
-    /// The standard of a run that finds its `median` as the versions before 3002 do.
+    /// The standard with this `median`, which leaves out no gradient for being too small.
     pub(crate) fn standard_by(&self, median: MedianNorm) -> Standard {
         Standard { median, least: None, spikes: self.spikes.clone() }
     }

@@ -25,8 +25,8 @@ pub(crate) const LIKE_SPIKES: u32 = 3;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Norm {
     /// The bits of an `f32` that is not negative, which sort as it does.
-    per_weight: u32,
-    per_root_weight: u32,
+    pub(crate) per_weight: u32,
+    pub(crate) per_root_weight: u32,
 }
 
 impl Norm {
@@ -176,37 +176,6 @@ impl MedianNorm {
         f32::from_bits(self.norm.per_weight)
     }
 
-    /// One trainer's.
-    pub(crate) fn single(usual: Norm) -> Self {
-        Self { norm: usual, trainers: 1 }
-    }
-
-    /// Before version 3002: the median of medians, each counted once for each of its trainers. The `last` epoch's breaks a tie, so that of
-    /// two trainers the one that has changed is doubted. Without it the smaller wins, which does less harm.
-    pub(crate) fn of(parts: impl Iterator<Item = Self>, last: Option<Self>) -> Option<Self> {
-        let mut parts: Vec<Self> = parts.collect();
-        let trainers: u64 = parts.iter().map(|part| u64::from(part.trainers)).sum();
-        let tie_breaker = last.filter(|_| trainers > 0 && trainers.is_multiple_of(2));
-        parts.extend(tie_breaker.map(|last| Self::single(last.norm)));
-        let votes = trainers + u64::from(tie_breaker.is_some());
-        let mut median = |measure: fn(Norm) -> u32| {
-            parts.sort_unstable_by_key(|part| measure(part.norm));
-            let mut below = 0;
-            let middle = parts.iter().find(|part| {
-                below += u64::from(part.trainers);
-                2 * below >= votes
-            });
-            middle.map(|part| measure(part.norm))
-        };
-        let norm = Norm { per_weight: median(|it| it.per_weight)?, per_root_weight: median(|it| it.per_root_weight)? };
-        Some(Self { norm, trainers: u32::try_from(trainers).unwrap_or(u32::MAX) })
-    }
-
-    /// What a group goes by before version 3002: its own median, which is newer, unless most of the swarm's trainers are in other groups.
-    pub(crate) fn for_group(own: Option<Self>, swarms: Option<Self>) -> Option<Self> {
-        swarms.filter(|swarms| swarms.trainers / 2 >= own.map_or(0, |own| own.trainers)).or(own)
-    }
-
     /// Whether `norm` is over `factor` times this, by both measures.
     pub(crate) fn rejects(self, norm: Norm, factor: f64) -> bool {
         norm.is_over(factor, self.norm)
@@ -239,23 +208,6 @@ mod tests {
     fn one_sample_among_large_sums_of_noise_is_no_outlier_and_nor_is_a_large_sum_among_single_samples() {
         assert_eq!(outliers(&[norm(1.0, 1.0), norm(0.01, 10_000.0), norm(0.01, 10_000.0)]), [0; 0]);
         assert_eq!(outliers(&[norm(1.0, 10_000.0), norm(1.0, 1.0), norm(1.0, 1.0)]), [0; 0]);
-    }
-
-    #[test]
-    fn a_group_with_few_trainers_goes_by_the_swarms_median() {
-        let median =
-            |means: &[f32]| MedianNorm::of(means.iter().map(|&mean| MedianNorm::single(norm(mean, 1.0))), None);
-        let (lonely, crowded) = (median(&[900.0]), median(&[1.0, 1.0, 2.0]));
-        let swarms = MedianNorm::of(lonely.into_iter().chain(crowded), None);
-        assert!(MedianNorm::for_group(lonely, swarms).unwrap().rejects(norm(900.0, 1.0), DEFAULT_FACTOR));
-        assert_eq!(MedianNorm::for_group(crowded, swarms), crowded);
-    }
-
-    #[test]
-    fn a_usual_norm_without_spikes_is_encoded_as_version_3000_has_it() {
-        for (past, old) in [(PastNorms::Unknown, None), (PastNorms::Usual(norm(1.0, 4.0)), Some(norm(1.0, 4.0)))] {
-            assert_eq!(postcard::to_stdvec(&past), postcard::to_stdvec(&old));
-        }
     }
 
     proptest! {

@@ -292,17 +292,7 @@ impl Charter {
         self.clauses.amended.as_ref().map_or(self.clauses.version, |amended| amended.version)
     }
 
-    /// Whether every peer of the run knows the messages and rules that version 3001 added.
-    pub fn speaks_3001(&self) -> bool {
-        self.version() >= 3001
-    }
-
-    /// The same for version 3002.
-    pub fn speaks_3002(&self) -> bool {
-        self.version() >= 3002
-    }
-
-    /// The same for version 3003.
+    /// Whether every peer of the run knows the messages and rules that version 3003 added.
     pub fn speaks_3003(&self) -> bool {
         self.version() >= 3003
     }
