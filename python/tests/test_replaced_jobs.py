@@ -63,16 +63,21 @@ def address_of(folder) -> str | None:
     return f"127.0.0.1:{port.read_text().split()[0]}" if port.exists() and port.read_text() else None
 
 
+@pytest.fixture
+def console():
+    ends = pty.openpty()
+    yield ends
+    for end in ends:
+        os.close(end)
+
+
 @pytest.fixture(autouse=True)
 def copies_of_scripts(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
 
 
-def test_a_running_volunteer_stops_the_old_script_and_runs_the_new_one_only_after_agreeing(office, tmp_path):
-    run = Run(office, tmp_path, FIRST)
-    keyboard, terminal = pty.openpty()
-    office.cleanup.callback(os.close, keyboard)
-    office.cleanup.callback(os.close, terminal)
+def test_a_running_volunteer_stops_the_old_script_and_runs_the_new_one_only_after_agreeing(office, tmp_path, console):
+    run, (keyboard, terminal) = Run(office, tmp_path, FIRST), console
     ada, ben = run.volunteer("ada", FIRST, stdin=terminal), run.volunteer("ben", FIRST)
     hears(ada, "one is at work")
     hears(ben, "one is at work")
@@ -112,13 +117,16 @@ def test_a_newcomer_gets_the_new_script_from_a_peer_that_came_later_and_must_agr
     assert f"give --allow-script {digest(FIRST)}" in ada.stdout.read() and helper.poll() is None
 
 
-def test_a_volunteer_whose_script_has_the_old_loop_stays_until_that_is_replaced(office, tmp_path):
+def test_a_volunteer_whose_script_has_the_old_loop_stays_until_that_is_replaced(office, tmp_path, console):
+    keyboard, terminal = console
     run = Run(office, tmp_path, OLD_LOOP)
-    ada = run.volunteer("ada", OLD_LOOP)
+    ada = run.volunteer("ada", OLD_LOOP, stdin=terminal)
     hears(ada, "stays in the run without training")
     assert "THE RUN NEEDS A NEW SCRIPT" in run.amend()
     run.amend("--script", tmp_path / "loop.py")
-    assert f"give --allow-script {digest(SECOND)}" in ada.stdout.read()
+    hears(ada, digest(SECOND))
+    os.write(keyboard, b"y\n")
+    hears(ada, "two is at work")
     assert "NEEDS A NEW SCRIPT" not in run.amend()
 
 

@@ -105,6 +105,23 @@ fn the_first_step_after_a_rollback_is_under_the_amendments_that_came_after_its_c
 }
 
 #[test]
+fn a_rival_list_that_returns_at_a_rollback_takes_no_confirmed_amendments_place() {
+    let plan = [
+        (1.0, Intervention::Rival),
+        amend(40.0, Change::PeakRate(0.01), 1),
+        (70.0, Intervention::Rollback { back: 5 }),
+    ];
+    for played in plays(2, "{ at_s = 30, do = 'partition', count = 2, for_s = 40 }", 140, &plan) {
+        let history = History::of(&played.lines);
+        assert!(
+            played.lines.iter().any(|it| matches!(&it.entry, Entry::Sealed(seal) if seal.amendments > 1)),
+            "no rival"
+        );
+        assert_eq!(history.last().pop().unwrap().sealed.amendments, 1);
+    }
+}
+
+#[test]
 fn a_cool_down_begins_again_after_a_rollback_and_a_withdrawn_pause_stays_withdrawn() {
     let plan = [
         amend(10.0, Change::Halt(Some(Halt::Paused)), 6),

@@ -1,7 +1,8 @@
 //! Plays `swarmstep amend`, and works out the settings that each update should have, without the seals' own account of that.
 
 use swarmstep_protocol::{
-    Amendment, Amendments, AnchorLog, Change, Charter, Epoch, FakeSigner, Message, Samples, Seal, Settings, Signer,
+    Amendment, Amendments, AnchorLog, Change, Charter, Epoch, Event, FakeSigner, Halt, Message, PeerId, Samples, Seal,
+    Settings, Signer,
 };
 
 use super::audit::Breach;
@@ -9,11 +10,18 @@ use super::halt::Cause;
 use super::machine::ORGANISER;
 use super::world::World;
 
+/// More than any storm has.
+const RIVAL_AMENDMENTS: usize = 32;
+
 /// What the organiser has signed, and how much of that the command would have confirmed.
 #[derive(Default)]
 pub struct Amender {
     pub signed: Amendments,
     pub confirmed: usize,
+    /// The most that it has ever seen confirmed.
+    ever_confirmed: usize,
+    /// See [`Intervention::Rival`](super::Intervention::Rival).
+    pub has_rival: bool,
 }
 
 /// What a seal's history fixes.
@@ -57,6 +65,16 @@ impl Due {
         // Only a cool-down depends on the step at which it began, and only that is taken from the seal.
         let began = Vec::from_iter(child.course().entries().map(|(_, onset)| onset.map_or(0, |it| it.closed)));
         let next = Settings::under(charter, list, |at| (list[at].from <= child.epoch.next()).then_some(began[at]));
+        // Only a resume lifts an end, or a halt that is signed for the end's own epoch.
+        let is_end = |it: &Amendment| matches!(it.change, Change::Halt(halt) if halt >= Some(Halt::Ended));
+        let lifts = |it: Amendment| {
+            it.change == Change::Halt(None) || list.iter().any(|end| is_end(end) && *end != it && end.is_twin_of(&it))
+        };
+        let mut newly_begun = child.course().entries().filter(|(_, at)| at.is_some_and(|at| at.epoch > child.epoch));
+        let is_lifted = self.next.halt >= Some(Halt::Ended) && child.halt() < Some(Halt::Ended);
+        if is_lifted && self.next.version >= 3003 && !newly_begun.any(|(it, _)| lifts(it)) {
+            return Err(Breach::AgainstAmendments(child.hash()));
+        }
         Ok(Self { amendments: list.len(), last: if samples.is_some() { self.next } else { self.last }, next })
     }
 }
@@ -75,20 +93,42 @@ impl World<'_> {
 
     /// Those that an order names: the confirmed ones, in a run that began at version 3003.
     pub fn amendments_to_name(&self) -> Amendments {
-        let Amender { signed, confirmed } = &self.organiser.amender;
-        self.signed(&signed.list()[..if self.invitation.charter.speaks_3003() { *confirmed } else { 0 }])
+        let Amender { signed, ever_confirmed, .. } = &self.organiser.amender;
+        self.signed(&signed.list()[..if self.invitation.charter.speaks_3003() { *ever_confirmed } else { 0 }])
+    }
+
+    /// Called once a second. It reaches those who are cut off too. The rival is the longest list, so a history that has it shows.
+    pub fn deliver_rival(&mut self) -> Result<(), Cause> {
+        let confirmed = self.amendments_to_name();
+        let Some((_, shared)) = confirmed.list().split_last().filter(|_| self.organiser.amender.has_rival) else {
+            return Ok(());
+        };
+        let idle = Amendment { from: Epoch(1), change: Change::BatchSize(None) };
+        let rival = self.signed(&[shared, &[idle; RIVAL_AMENDMENTS]].concat());
+        for index in 0..self.machines.len() {
+            let is_awake = self.machines[index].is_awake();
+            let Some(process) = self.machines[index].process.as_mut().filter(|_| is_awake) else { continue };
+            if process.peer.anchors().amendments().list().len() <= shared.len() {
+                let (from, message) = (PeerId { incarnation: 0, key: ORGANISER }, Message::amendments(rival.clone()));
+                process.backlog.push_back(Event::Received { from, message, payload: None });
+                self.settle(index)?;
+            }
+        }
+        Ok(())
     }
 
     /// Called once a second. Once an anchor's head has them they are not sent again, unless a forced recovery follows.
     pub fn deliver_amendments(&mut self) -> Result<(), Cause> {
-        let Amender { signed, confirmed } = &self.organiser.amender;
+        let Amender { signed, confirmed, .. } = &self.organiser.amender;
         if *confirmed == signed.list().len() {
             return Ok(());
         }
         let signed = signed.clone();
         let log = self.newest_log().filter(|log| self.organiser.is_known_to(log));
         let anchored = log.and_then(|log| self.audit.due_after(log.newest().head.seal));
-        self.organiser.amender.confirmed = anchored.map_or(0, |due| due.amendments);
+        let amender = &mut self.organiser.amender;
+        amender.confirmed = anchored.map(|due| due.amendments).filter(|&it| it <= signed.list().len()).unwrap_or(0);
+        amender.ever_confirmed = amender.ever_confirmed.max(amender.confirmed);
         self.deliver(&Message::amendments(signed.clone()), |log: &AnchorLog| !log.amendments().includes(&signed))
     }
 }

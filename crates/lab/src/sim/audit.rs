@@ -47,7 +47,7 @@ pub enum Breach {
     /// A keeper has not clipped by the norm of the whole gradient.
     #[error("the shard at chunk {0} was clipped by the wrong factor")]
     WrongClip(u32),
-    /// A seal drops an amendment, or has an update that is below the amended target or follows a halt.
+    /// A seal drops an amendment, lifts an end with no resume, or has an update that is below the amended target or follows a halt.
     #[error("seal {0:.8} goes against the amendments in its history")]
     AgainstAmendments(Hash),
     /// A seal is in use that no peer has said that it made.

@@ -37,6 +37,9 @@ pub enum Intervention {
         /// From so many epochs after the newest. 1 is at once.
         ahead: u64,
     },
+    /// From now on a copy of the organiser's folder gives a rival of the last confirmed amendment to each peer that lacks that.
+    /// A forced recovery may rightly keep the rival, so this does not go with one.
+    Rival,
 }
 
 /// What the organiser has yet to do, and what it has signed.
@@ -84,6 +87,7 @@ impl World<'_> {
             self.intervene(intervention);
         }
         self.deliver_amendments()?;
+        self.deliver_rival()?;
         self.follow_up_warrant();
         if let Some(warrant) = self.organiser.warrants.last().cloned() {
             let lacks_it = |log: &AnchorLog| log.handover() == warrant.handover && !log.warrants().contains(&warrant);
@@ -104,6 +108,10 @@ impl World<'_> {
     pub fn intervene(&mut self, intervention: Intervention) {
         if let Intervention::Amend { change, ahead } = intervention {
             return self.sign_amendment(change, ahead);
+        }
+        if intervention == Intervention::Rival {
+            self.organiser.amender.has_rival = true;
+            return;
         }
         let is_recovery = matches!(intervention, Intervention::Warrant | Intervention::Recovery);
         let Some((warrant, warranted)) =
@@ -219,7 +227,7 @@ impl World<'_> {
         let newest = known.chain(own).max_by_key(|body| body.id)?;
         let voters = Some(Voters::new(self.candidates())).filter(|voters| !voters.list().is_empty())?;
         let (floor, head) = match intervention {
-            Intervention::Warrant | Intervention::Amend { .. } => return None,
+            Intervention::Warrant | Intervention::Amend { .. } | Intervention::Rival => return None,
             Intervention::Recovery => {
                 // A state that the last rollback may have undone is the last resort.
                 let is_kept = |seal: &Seal| {
