@@ -87,7 +87,7 @@ impl Job {
     /// The text that gives it these sources.
     pub fn text_for_sources(&self, sources: &[String]) -> Result<JobText, ReplaceError> {
         self.has_sources().then_some(()).ok_or(ReplaceError::NoSources)?;
-        checked(&json!({ "sources": sources }))
+        checked(&json!({ "sources": sources, "job": self.description() }))
     }
 
     /// Whether its script seems to run its own backward pass for an `Optimizer`, as releases before version 3003 had it.

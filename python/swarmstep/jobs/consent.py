@@ -48,7 +48,8 @@ def describe(preview: Preview, job: Job) -> None:
     say(f'The run "{preview.name}" ({preview.run:.8}) is signed by the organiser who made your invitation,')
     say(f"whose key is {preview.organiser}.")
     if isinstance(job, Script):
-        say(f"  It runs the organiser's own program, {job.name}, which can do anything on this machine that you can.")
+        name = job.name if preview.job_name == "first" else f"a new one in place of {job.name}"
+        say(f"  It runs the organiser's own program, {name}, which can do anything on this machine that you can.")
         say(f"  The program's SHA-256 is {job.digest}.")
     else:
         index, kind = job.index, job.config.get("model_type")

@@ -64,6 +64,11 @@ def check_part(request: str) -> str:
     sources = [_source(source, Path()) for source in asked["sources"]]
     if any("\n" in source or "\r" in source for source in sources):
         raise JobError("a source cannot have a line break")
+    extras.require(*extras.FOR_MODELS)
+    job = description.read(asked["job"])
+    assert isinstance(job, LanguageModel)
+    for source in sources:
+        check_source(source, job.index)
     return json.dumps(sources)
 
 

@@ -156,6 +156,9 @@ pub fn consequences(run: &Forecast, added: &[Amendment]) -> Vec<String> {
     if after.halt >= Some(Halt::Ended) && added.iter().any(|it| it.change == Change::Halt(Some(Halt::Paused))) {
         lines.push("THE RUN ENDS BEFORE THAT EPOCH, so that pause holds only if you resume it.".into());
     }
+    if let Some(rows) = after.batch_size.filter(|_| after.batch_size != before.batch_size) {
+        lines.push(format!("A trainer whose loop asks for another batch size than {rows} stops there, and says why."));
+    }
     if after.halt == Some(Halt::Closed) {
         lines.push(
             "EVERY PEER WILL LEAVE. Export the last checkpoint first: afterwards it is only on their disks.".into(),

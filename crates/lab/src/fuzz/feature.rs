@@ -24,6 +24,8 @@ pub enum Feature {
     Muon,
     /// The organiser amends the run during the storm.
     Amendments,
+    /// If so, a copy of its folder gives peers rivals of the confirmed amendments, unless the storm has a forced recovery.
+    RivalAmendments,
     /// The first peer is the steward.
     Steward,
     /// The run begins with an older version of the protocol. If it is amended, it may be upgraded.
@@ -56,6 +58,7 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::Codec, 0.7),
     (Feature::Muon, 0.55),
     (Feature::Amendments, 0.55),
+    (Feature::RivalAmendments, 0.3),
     (Feature::Steward, 0.75),
     (Feature::OldVersion, 0.15),
     (Feature::SeveralGroups, 0.125),

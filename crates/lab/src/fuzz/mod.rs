@@ -27,7 +27,7 @@ use swarmstep_tensor::Hash;
 pub use verdict::Failure;
 
 use crate::scenario::Scenario;
-use crate::sim::{self, Options, Played};
+use crate::sim::{self, Intervention, Options, Played};
 
 /// Swarms up to this size may have every message encoded and decoded.
 const ENCODING_PEERS_MAX: usize = 12;
@@ -62,6 +62,9 @@ impl Case {
         if let Some((rng, calm)) = &mut rng_of(Feature::Amendments).zip(options.calm) {
             options.interventions.extend(amendments::draw(&scenario.run, *calm, rng));
             options.interventions.extend(amendments::upgrade(options.version, *calm, &mut stream(seed, "upgrade")));
+            let is_forced = options.interventions.iter().any(|(_, it)| *it == Intervention::Recovery);
+            let has_rival = rng_of(Feature::RivalAmendments).is_some() && !is_forced;
+            options.interventions.extend(has_rival.then_some((0.0, Intervention::Rival)));
             options.interventions.sort_by(|(one_s, _), (other_s, _)| one_s.total_cmp(other_s));
         }
         Self { scenario, options }

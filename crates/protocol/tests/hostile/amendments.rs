@@ -99,6 +99,9 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
     let body = newest.overruled(&charter(), Order { era: 1, floor, head, reached: newest.reached, voters });
     let named = if is_named { ours.clone() } else { Amendments::default() };
     let order = Anchor::order_under(body, &[].into(), &named, |digest| FakeSigner(ORGANISER).sign(digest));
+    // All meet before the first anchor, which would otherwise settle it.
+    let is_call = |it: &Letter| kind(&it.message).starts_with("Anchoring.Call");
+    swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner) && !is_call(&it)).then_some(it));
     for to in 0..=LONER {
         swarm.inject(Letter { from: usize::from(to == 0), to, message: Message::order(order.clone()), payload: None });
     }
@@ -107,8 +110,7 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
     if seed % 2 == 1 {
         swarm.reboot(loner);
     }
-    // All meet before the first anchor, which would otherwise settle it.
-    swarm.tamper = Box::new(|it| Some(it).filter(|it| !kind(&it.message).starts_with("Anchoring.Call")));
+    swarm.tamper = Box::new(move |it| (!is_call(&it)).then_some(it));
     wait(&mut swarm, Duration::from_secs(30));
     swarm.tamper = Box::new(Some);
     let is_anchored =
