@@ -84,14 +84,21 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
     assert!(swarm.run(RECOVERY, has_saved, |_, _| {}));
     let floor = swarm.peer(other).anchors().newest().floor;
     swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner)).then_some(it));
-    swarm.set_trainer(loner, Paced(Duration::from_millis(10)));
+    (0..=LONER).for_each(|it| swarm.set_trainer(it, Paced(Duration::from_millis(if it == loner { 10 } else { 2000 }))));
     let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(1000 * epochs)]));
     deliver(&mut swarm, other, &ours);
     swarm.inject(Letter { from: other, to: loner, message: Message::amendments(rival.clone()), payload: None });
     wait(&mut swarm, Duration::from_secs(30));
     assert!(has_sealed(swarm.peer(other), &ours), "seed {seed}, peer {loner}");
-    let has_rival = |swarm: &Swarm| has_sealed(swarm.peer(loner), &rival);
+    let closed = |swarm: &Swarm, index| swarm.peer(index).snapshot().tip.closed;
+    let has_rival =
+        |swarm: &Swarm| has_sealed(swarm.peer(loner), &rival) && closed(swarm, loner) > closed(swarm, other) + 5;
     assert!(swarm.run(RECOVERY, has_rival, |_, _| {}), "seed {seed}, peer {loner}");
+
+    // No anchor is made until all have met, since a fresh one would settle it.
+    let is_call = |it: &Letter| kind(&it.message).starts_with("Anchoring.Call");
+    swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner) && !is_call(&it)).then_some(it));
+    wait(&mut swarm, Duration::from_secs(60));
 
     let newest = swarm.peer(other).anchors().newest();
     let (floor, head) = if is_rollback { (floor, None) } else { (floor, Some(floor.rank)) };
@@ -99,9 +106,6 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
     let body = newest.overruled(&charter(), Order { era: 1, floor, head, reached: newest.reached, voters });
     let named = if is_named { ours.clone() } else { Amendments::default() };
     let order = Anchor::order_under(body, &[].into(), &named, |digest| FakeSigner(ORGANISER).sign(digest));
-    // All meet before the first anchor, which would otherwise settle it.
-    let is_call = |it: &Letter| kind(&it.message).starts_with("Anchoring.Call");
-    swarm.tamper = Box::new(move |it| ((it.from == loner) == (it.to == loner) && !is_call(&it)).then_some(it));
     for to in 0..=LONER {
         swarm.inject(Letter { from: usize::from(to == 0), to, message: Message::order(order.clone()), payload: None });
     }
@@ -111,7 +115,7 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
         swarm.reboot(loner);
     }
     swarm.tamper = Box::new(move |it| (!is_call(&it)).then_some(it));
-    wait(&mut swarm, Duration::from_secs(30));
+    wait(&mut swarm, Duration::from_secs(90));
     swarm.tamper = Box::new(Some);
     let is_anchored =
         |peer: &Peer| peer.anchors().id().number > 0 && peer.anchors().newest().backed.closed > floor.rank.closed + 3;
