@@ -76,6 +76,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [rates-for-trained-weights](rates-for-trained-weights.md) | defaults and advice for a run that fine-tunes |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
 | [graphics-cards](graphics-cards.md) | a sum that stays on the device, and a step that does not wait for it |
+| [framework-counts](framework-counts.md) | how the connectors find what a loss is the mean of, and test it |
 | [checking-rows](checking-rows.md) | every drawn row checked against a fingerprint that shows none, or against other trainers' rows |
 | [same-batches](same-batches.md) | peers that share a seed, and what one unsound batch should cost |
 | [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |
