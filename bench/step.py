@@ -105,18 +105,19 @@ class Bench:
         local = {"listen": "127.0.0.1:0", "public_address": "127.0.0.1:0", "upnp": False, "show_progress": False}
         self.optimizer = swarmstep.Optimizer(self.model, folder=folder / "run" / "first-peer", **local)
         data, rows = (itertools.cycle(self.rows.table), None) if self.args.stream else (self.rows, range(ROWS))
+        began = time.perf_counter()
         self.batches = self.optimizer.minimize(self.loss, data, self.args.batch, rows=rows)
+        self.checks_s = time.perf_counter() - began
 
     def one_step(self, folder: Path) -> dict[str, object]:
         self.join(folder, ROWS // 1024)
-        _, checks_s = self.seconds(lambda: next(self.batches))
         times = [
             (*self.device_seconds(self.bare_batch), *self.device_seconds(lambda: next(self.batches)))
             for _ in range(WARM_UP + self.args.steps)
         ]
         medians = (round(1e3 * statistics.median(it), 3) for it in zip(*times[WARM_UP:], strict=True))
         names = ["bare_returns_ms", "bare_ms", "batch_returns_ms", "batch_ms"]
-        return dict(zip(names, medians, strict=True)) | {"first_checks_s": round(checks_s, 1)}
+        return dict(zip(names, medians, strict=True)) | {"first_checks_s": round(self.checks_s, 1)}
 
     def epochs(self, folder: Path) -> dict[str, object]:
         """The device is as busy as the loop is fast, beside one that only computes gradients."""
