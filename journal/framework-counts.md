@@ -19,6 +19,9 @@ The proposals, in `python/swarmstep/frameworks/counts.py`, are in this order:
 
 Only the graph's operations on single values are walked, so the model's own part is never visited.
 
+Beside the tests, 19 ordinary programs were each tried once on a real peer, and none was refused. Under `Trainer` they had GPT-2 with dropout and padding by batch, BERT with random masks,
+label smoothing, NEFTune, checkpointing, packed rows and batches of one. Under Lightning they had BatchNorm, torchmetrics, weight averaging and `bf16-true`. Their updates were not recomputed.
+
 ## What else was considered
 
 | option | why not |

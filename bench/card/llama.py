@@ -155,7 +155,8 @@ def swarm(args: argparse.Namespace, options_of_train: list[str]) -> None:
                 print(f"{now_s:5.1f} s  killed and restarted {names[-1]}")
             if (seen := status(names[0])) and seen.get("epoch") != last.get("epoch"):
                 last, living = seen, [psutil.Process(it.pid) for it in peers.values() if it.poll() is None]
-                shown = {key: seen.get(key) for key in ("epoch", "loss", "samples_counted", "batches_dropped", "saved")}
+                shown = {key: seen.get(key) for key in ("epoch", "samples_counted", "batches_dropped", "saved")}
+                shown["loss"] = (seen.get("history") or [{}])[-1].get("loss")
                 memory_gb = [round(it.memory_info().rss / 1e9, 1) for it in living]
                 print(f"{now_s:5.1f} s  {shown}  GB {memory_gb}", flush=True)
             time.sleep(0.3)
