@@ -83,9 +83,10 @@ class Watch:
 
 
 def owners(swarm: Swarm) -> list[str]:
-    """The living trainers that made the newest update."""
+    """The living trainers that made the newest update. Only under Muon are there any."""
     notes = {name: swarm.notes(name) for name in sorted(swarm.trainers)}
-    newest = max((note for own in notes.values() for note in own if note.get("owners")), key=lambda note: note["epoch"])
+    seals = (note for own in notes.values() for note in own if note.get("owners"))
+    newest = max(seals, key=lambda note: note["epoch"], default={"owners": []})
     return [name for name, own in notes.items() if any(note.get("key") in newest["owners"] for note in own)]
 
 
