@@ -2,6 +2,7 @@
 
 `swarmstep lab fuzz --seeds A..B`. A seed is a swarm of 1 to 200 peers and a storm of faults. Any change to the protocol
 changes how a seed plays out, so the seeds below failed on the commit before their fix, and only there.
+Up to [Fuzzing what ships](#fuzzing-what-ships), seeds are those of the generator of c82c81d5, which that commit still has.
 
 | commit | seeds | failed |
 | --- | --- | --- |
@@ -440,6 +441,50 @@ an eighth `--wrong-steps`, and an eighth all five kinds of disk fault. Only whol
 | 1000000100022 | The checker blamed a peer that took a skip from 4 to 7 some 20 ms after another | The rule is changed, and has a test. The seed was not played again |
 | 7000100049, 1500000100080 | [LATE 54](bugs/late-54-three-untraced-waits.md) | open |
 | 1000200078 | Three peers were on snapshots, in a run of four voters, and the log forked. That is beyond what four bear. The run ended with no order from the lab's organiser | a limit |
+
+## Fuzzing what ships
+
+Until c82c81d5 each new feature got a range of seeds, so that the old seeds kept their storms. So the storms mostly played an earlier product. Of CI's 660, about 35 let messages overtake
+chunks, none punched holes, and none had overtaking with one state, as a large model has on real links.
+
+| way | |
+| --- | --- |
+| One more range, with everything on | Rejected. It lasts until the next feature, and tries no combination but its own |
+| One stream, with new draws last | That was the rule already. It fails for whatever shapes the swarm, such as a codec |
+| **A stream for each feature, and files for the pinned seeds** | Chosen. A new feature changes only the seeds that draw it. Each of 36 files gave the record of its seed at c82c81d5, byte for byte |
+
+A pinned case is played in its own version of the protocol and in the newest. Roles follow from the charter's hash, so only the first is likely to meet the old situation.
+
+### The counts
+
+We aimed at 100,000 seeds, and **played far fewer**. A storm cost 4 to 5 CPU seconds on a machine that was loaded two to three times over, so the aim was about 120 core-hours. We had about four.
+
+| commit | seeds | played | failed |
+| --- | --- | --- | --- |
+| The first draft, with the fixes for WRONG 1140 and LATE 1141 | 0..800 | 800 | 1: [HANG 1142](bugs/hang-1142-voters-split-between-hidden-leaders.md) |
+| the same | from 10000, without `several-groups` | over 449, and then stopped | 1: [CHECK 1143](bugs/check-1143-first-answer-crosses-a-forgotten-epoch.md), a false alarm |
+| fe10cee7 | 0..800, which CI plays | 800 | none |
+| fe10cee7 | 3000000..3000200 | 200 | none |
+| fe10cee7 | 1000000..1000900 and 2000000..2000900, without `several-groups` | 1,800 | none |
+
+No failure among 2,000 new seeds shows only that the rate is probably under 1.5 in 1,000. At c82c81d5 it was 2 in 5,000: [WRONG 1140](bugs/wrong-1140-quorum-goes-back-for-one-peer.md) and
+[LATE 1141](bugs/late-1141-first-answer-waits-its-turn.md). The two changes for the first were tried only together. A seed that passes may still have used an excuse: in the first row, 104 needed one that names an open bug, and 160 needed `recover`.
+
+We looked for a cheaper storm, and found none. The profile is flat: the allocator takes a tenth, and no function of ours over 2.4%. Most of the time is the protocol's own code.
+
+Not played: `hung-disks` and `broken-pairs`, whose rates of failure are from the old generator. No storm has a table of rows, shared invitations, packet loss, the public DHT or `go_on_alone`.
+
+### Overtaking in scenario files
+
+It is now the default, since QUIC does that. Of 667 simulated tests, four then went otherwise:
+
+| test | with overtaking |
+| --- | --- |
+| A crowd on one thread and on three | The report overflowed: chunks count when they are queued, and bytes when they are sent. Mended |
+| No seal waits for a full disk | 16 epochs on three of eight seeds, for 17 on all. The test demands 17. Not traced |
+| The expected failures of LATE 48 and LATE 13 | The first did not show, and the second had not after six CPU minutes. Both still show in the order of TCP |
+
+Those last three keep the order of TCP, and so do the tests whose subject is a message that waits behind chunks. With overtaking those pass without meeting their situation.
 
 ## Wrong guesses
 
