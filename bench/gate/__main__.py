@@ -1,10 +1,8 @@
 """Carries out a plan, and adds a line to the results for each trial that they lack. See README.md."""
 
 import argparse
-import csv
 import time
 from collections.abc import Iterator
-from dataclasses import astuple, fields
 from pathlib import Path
 
 import torch
@@ -13,18 +11,9 @@ from torch import Tensor
 from . import text
 from .check import check_kernel
 from .plan import Search, searches
+from .results import add, begin, read
 from .training import train
 from .trial import Trial
-
-SETTINGS = [field.name for field in fields(Trial)]
-
-
-def read(results: Path) -> dict[Trial, float]:
-    with results.open() as file:
-        return {
-            Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS)): float(line["held_out"])
-            for line in csv.DictReader(file)
-        }
 
 
 def missing(search: Search, losses: dict[Trial, float]) -> Iterator[Trial]:
@@ -40,8 +29,7 @@ def missing(search: Search, losses: dict[Trial, float]) -> Iterator[Trial]:
 
 
 def carry_out(plan: str, tokens: Tensor, results: Path, at_once: int) -> None:
-    if not results.exists():
-        results.write_text(",".join([*SETTINGS, "held_out", "curve"]) + "\n")
+    begin(results)
     losses, began = read(results), time.monotonic()
     lines = [missing(search, losses) for search in searches(plan)]
     while True:
@@ -53,8 +41,7 @@ def carry_out(plan: str, tokens: Tensor, results: Path, at_once: int) -> None:
             return
         for trial, (held_out, curve) in zip(trials, train(trials, tokens), strict=True):
             losses[trial] = round(held_out, 4)
-            with results.open("a") as file:
-                print(*astuple(trial), losses[trial], " ".join(f"{it:.3f}" for it in curve), sep=",", file=file)
+            add(results, trial, losses[trial], curve)
             print(f"{time.monotonic() - began:4.0f} s  {held_out:.4f}  {trial}", flush=True)
 
 

@@ -41,10 +41,11 @@ CODES = {"4": Code(4, 0.0096), "3": Code(3, 0.036), "2": Code(2, 0.133), "1": Co
 CODES |= {"1/8": Code(-8, 1.52), "1/16": Code(-16, 2.72), "1/32": Code(-32, 4.85), "1/64": Code(-64, 8.6)}
 FACTORED = {f"{name}+": Code(*CODES[name][:2], 52) for name in ("3", "2", "1", "1/4", "1/8", "1/16")}
 FACTORED |= {"1/32+": Code(-32, 7.0, 104), "1/64+": Code(-64, 12.0, 104)}
+EXACT = Code(0, 0.0)
 
 
 def named(name: str) -> Code:
-    return (CODES | FACTORED)[name]
+    return (CODES | FACTORED | {"exact": EXACT})[name]
 
 
 def draw(seed: Tensor, index: Tensor) -> Tensor:
@@ -140,6 +141,7 @@ class Senders:
         self, codes: list[Code], rotations: Tensor, weights: Tensor, group_size: int, device: torch.device
     ) -> None:
         assert group_size <= 32, "the kernel has a lane for each member of a group"
+        assert EXACT not in codes or set(codes) == {EXACT}, "the kernel cannot leave some senders uncoded"
         self.codes, self.group_size = codes, group_size
         self.numbers = torch.tensor([code.number for code in codes], device=device)
         self.rotations, self.weights = rotations.to(device), weights.to(device)
@@ -149,6 +151,9 @@ class Senders:
 
         A factored code spoils `values`.
         """
+        if EXACT in self.codes:
+            weighted = values.float() * self.weights[:, None, None]
+            return torch.stack([group.sum(0) for group in torch.split(weighted, self.group_size)])
         peers, height, width = values.shape
         row_blocks, block_rows = max(1, width // BLOCK_LEN), max(1, BLOCK_LEN // width)
         assert values.is_contiguous() and peers == len(self.codes) and height % block_rows == 0

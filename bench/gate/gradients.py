@@ -21,7 +21,9 @@ def by_pytorch(trial: Trial, weights: Weights, rows: Tensor, counted: Tensor) ->
     for (name, layer, inputs, _), slope in zip(products, slopes, strict=True):
         if name == "embedding":
             places = inputs.view(count, -1) + trial.vocabulary * torch.arange(count, device=rows.device)[:, None]
-            tables = slope.new_zeros(count * trial.vocabulary, trial.width).index_add_(0, places.flatten(), slope)
+            # In bf16 the row of a common token would stop growing.
+            tables = torch.zeros(count * trial.vocabulary, trial.width, device=rows.device)
+            tables.index_add_(0, places.flatten(), slope.float())
             gradients[name, layer] = tables.view(count, trial.vocabulary, -1)
         else:
             gradients[name, layer] = slope.view(count, -1, slope.size(1)).mT @ inputs.view(count, -1, inputs.size(1))

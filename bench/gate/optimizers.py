@@ -47,7 +47,7 @@ class Optimizer:
             state *= is_kept.view(-1, 1, 1)
         direction = self.adam(gradient, 1e-10) if self.is_adam else self.muon(gradient)
         self.unsent.mul_(self.trial.feedback).add_(self.ahead(direction * (self.rate * schedule)))
-        sent = self.within_limit(schedule, seed)
+        sent = self.unsent.clone() if self.trial.down == "exact" else self.within_limit(schedule, seed)
         self.unsent -= sent
         self.weights.mul_(1 - self.decay * schedule).sub_(sent)
 

@@ -36,8 +36,8 @@ class Training:
         generator = torch.Generator().manual_seed(trial.seed)
         first = model.first_weights(trial, generator)
         self.weights = {name: stack.to(device) for name, stack in first.items()}
-        self.stale = {name: stack.bfloat16() for name, stack in self.weights.items()}
-        """The weights before the newest, on which every gradient is computed."""
+        self.used = {name: stack.bfloat16() for name, stack in self.weights.items()}
+        """The weights on which the next gradient is computed."""
         self.swarm = Swarm(trial, self.weights, generator)
         self.optimizers = {name: Optimizer(trial, name, stack) for name, stack in self.weights.items()}
         self.starts = self.draw_starts(generator).to(device)
@@ -70,11 +70,13 @@ class Training:
         # A seed's lower bits are for the layer and the rotation.
         seed = self.epoch * (1 << 32) + (self.trial.seed << 52)
         seeds = {name: seed + (index << 24) for index, name in enumerate(self.weights)}
-        loss, gradients = self.swarm.gradients(self.stale, self.rows_at(self.text, now(self.starts)), seeds)
+        loss, gradients = self.swarm.gradients(self.used, self.rows_at(self.text, now(self.starts)), seeds)
         self.losses.index_copy_(0, self.epoch, loss[None])
         for name, stack in self.weights.items():
-            self.stale[name].copy_(stack)
+            self.used[name].copy_(stack)
             self.optimizers[name].step(gradients[name], now(self.schedule), now(self.kept[name]), seeds[name])
+            if not self.trial.staleness:
+                self.used[name].copy_(stack)
         self.epoch += 1
 
     def epochs(self) -> Iterator[None]:

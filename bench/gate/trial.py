@@ -16,9 +16,13 @@ class Trial:
     epochs: int = 3000
     contributors: int = 720
     rows_each: int = 2
+    staleness: int = 1
+    """With 1, every gradient is of the weights before the newest."""
 
     fibre: str = "2"
-    """The code of each class's contributions: bits a value, or `1/n`. A `+` adds low-rank factors."""
+    """The code of each class's contributions: bits a value, or `1/n`. A `+` adds low-rank factors.
+
+    `exact` is no code at all, and is for all three classes or for none."""
     cable: str = "2"
     slow: str = "2"
     """DSL, and the slow machines."""

@@ -9,17 +9,21 @@ import pytest
 import torch
 
 from bench.gate import gradients, model
-from bench.gate.__main__ import carry_out, missing, read
+from bench.gate.__main__ import carry_out, missing
 from bench.gate.check import check_kernel, with_strong_directions
 from bench.gate.codes import BLOCK_LEN, CODES, FACTORED, reference
 from bench.gate.optimizers import Optimizer
 from bench.gate.plan import searches
+from bench.gate.report import row, verdicts
+from bench.gate.results import read
 from bench.gate.swarm import Swarm
+from bench.gate.training import Training
 from bench.gate.trial import Trial
 
 EXAMPLES = Path(__file__).resolve().parents[2] / "target/debug/examples"
 TINY = "width=64 layers=2 vocabulary=64 context=32 rows_each=2"
 OWNERS = "optimizer=muon fibre=1 cable=1/8 slow=1/32 sums=2 down=1/16 rotations=32 rate=.02"
+ONE = "name=one optimizer=muon staleness=0 fibre=exact cable=exact slow=exact sums=exact down=exact"
 
 needs_examples = pytest.mark.skipif(not (EXAMPLES / "steps").exists(), reason="needs `make build`")
 needs_compiler = pytest.mark.skipif(not shutil.which("g++"), reason="the kernels need g++")
@@ -128,3 +132,41 @@ def test_both_optimizers_learn_and_no_trial_is_run_twice(tmp_path):
         carry_out(plan, (torch.arange(20_000) % 61).short(), tmp_path / "results.csv", at_once=2)
     assert len((tmp_path / "results.csv").read_text().splitlines()) == 4
     assert all(loss < 1 for loss in read(tmp_path / "results.csv").values())
+
+
+@needs_compiler
+def test_exact_codes_give_the_gradient_of_all_rows_as_one_batch():
+    trial = Trial().changed(f"{TINY} contributors=40 {ONE}")
+    weights, rows = weights_and_rows(trial)
+    swarm = Swarm(trial, weights, torch.Generator().manual_seed(0))
+    _, mean = swarm.gradients(weights, rows, dict.fromkeys(weights, torch.tensor([0])))
+    counted = swarm.counted.flatten()
+    whole = gradients.by_pytorch(trial.changed("rows_each=80"), weights, rows, counted / counted.sum())[1]
+    assert max((mean[name][layer] - it[0]).norm() / it.float().norm() for (name, layer), it in whole.items()) < 0.03
+
+
+@needs_compiler
+@pytest.mark.parametrize("staleness", [0, 1])
+def test_the_next_gradient_is_of_weights_that_are_as_old_as_the_staleness_says(staleness):
+    trial = Trial().changed(f"{TINY} contributors=4 epochs=10 {ONE} staleness={staleness}")
+    training = Training(trial, (torch.arange(20_000) % 61).short())
+    history = [training.weights["up"].bfloat16()]
+    for _ in range(2):
+        training.step()
+        history.append(training.weights["up"].bfloat16())
+    assert [torch.equal(it, training.used["up"]) for it in history] == [False, staleness == 1, staleness == 0]
+
+
+def test_a_recipes_best_trial_is_held_to_the_best_of_one_process_on_the_same_samples():
+    losses = {f"{ONE} epochs=1000": 2.0, f"{ONE} epochs=1000 rate=1": 2.2, f"{ONE} epochs=250": 3.0}
+    losses |= {"name=coarse epochs=1000": 2.5, "name=coarse epochs=1000 rate=1": math.nan, "name=coarse seed=1": 1.0}
+    losses |= {"name=coarse epochs=1000 rate=2": 2.6, "name=ruined epochs=1000": 4.0}
+    coarse, ruined = verdicts({Trial().changed(settings): loss for settings, loss in losses.items()})
+    assert (coarse.gap, coarse.worth, ruined.gap, ruined.worth) == (0.25, pytest.approx(0.5), 1.0, None)
+    assert row(coarse, {"coarse": 100}).endswith("| +25.0% | 50% | 20.0 |")
+
+
+def test_a_stale_or_coded_trial_cannot_stand_for_one_process():
+    for settings in "staleness=1", "down=4", "resets=.01":
+        with pytest.raises(ValueError, match="not one process"):
+            verdicts({Trial().changed(f"{ONE} {settings}"): 2.0})

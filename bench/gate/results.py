@@ -1,0 +1,27 @@
+"""The file of results: a line of CSV for each trial, with its settings, its held-out loss and its curve."""
+
+import csv
+from dataclasses import astuple, fields
+from pathlib import Path
+
+from .trial import Trial
+
+SETTINGS = [field.name for field in fields(Trial)]
+
+
+def read(results: Path) -> dict[Trial, float]:
+    with results.open() as file:
+        return {
+            Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS)): float(line["held_out"])
+            for line in csv.DictReader(file)
+        }
+
+
+def begin(results: Path) -> None:
+    if not results.exists():
+        results.write_text(",".join([*SETTINGS, "held_out", "curve"]) + "\n")
+
+
+def add(results: Path, trial: Trial, held_out: float, curve: list[float]) -> None:
+    with results.open("a") as file:
+        print(*astuple(trial), held_out, " ".join(f"{it:.3f}" for it in curve), sep=",", file=file)
