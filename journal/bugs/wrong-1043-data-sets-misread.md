@@ -10,6 +10,9 @@ A cloned data set's pointers, its README and its `test.jsonl` went into the shar
 
 It knew folders of books, and not data sets. We read with pyarrow and the standard library, and not with `datasets`, which would have bypassed the checks of encodings and guesses splits from books' titles too.
 
+A first user found two more of the kind. A TSV with no quoting lost records where a text began with a quote: five became two. A file in which every line has the header's tabs, and some line is no quoted record, is now read
+as it stands. And the `cache-*.arrow` that `map` leaves in a saved data set was read as more documents.
+
 ## Tests
 
 `python/tests/test_data_sets.py`.

@@ -13,7 +13,7 @@ import pyarrow
 import pyarrow.csv
 import pyarrow.parquet
 import pytest
-from datasets import Dataset, DatasetDict
+from datasets import Dataset, DatasetDict, load_from_disk
 from swarmstep.errors import JobError
 from swarmstep.jobs import shard
 from swarmstep.jobs.cache import Shards
@@ -137,6 +137,23 @@ def test_a_folder_from_save_to_disk_is_read(tmp_path):
         tmp_path / "books"
     )
     assert sharded(tmp_path, {}) == EXPECTED
+
+
+def test_what_map_has_cached_in_such_a_folder_is_not_read_as_more_documents(tmp_path):
+    Dataset.from_dict({"text": DOCUMENTS}).save_to_disk(tmp_path / "books")
+    load_from_disk(tmp_path / "books").map(lambda row: {"text": row["text"].upper()})
+    assert list((tmp_path / "books").glob("cache-*.arrow"))
+    assert sharded(tmp_path, {}) == EXPECTED
+
+
+@pytest.mark.parametrize("texts", [['"We go on', "two", 'so it ends"', '"Yes"'], ['"Hello," she said', "two"]])
+def test_quotes_are_text_in_a_tsv_that_has_no_quoting(tmp_path, texts):
+    table = "id\ttext\n" + "".join(f"{number}\t{text}\n" for number, text in enumerate(texts))
+    assert sharded(tmp_path, {"a.tsv": table.encode()}) == Counter("".join(f"{it}\n" for it in texts).encode())
+
+
+def test_a_spreadsheets_tsv_is_unquoted_though_each_record_is_one_line(tmp_path):
+    assert sharded(tmp_path, {"a.tsv": b'id\ttext\n1\t"say ""hi"""\n2\tno\n'}) == Counter(b'say "hi"\nno\n')
 
 
 def test_books_with_such_words_in_their_titles_are_all_read(tmp_path):

@@ -22,6 +22,8 @@ _ABOUT_THE_DATA = re.compile(
 _MAY_BE_NO_DATA = (*records.JSON, *records.CSV)
 """Settings and catalogues have these suffixes too."""
 _SURELY_DATA = (*records.JSON_LINES, *records.BINARY)
+_CACHED = re.compile(r"cache-[0-9a-f]{16}.*\.arrow")
+"""What `Dataset.map` leaves beside a data set's own files."""
 _WILDCARD = re.compile(r"[*?[]")
 _MOST_NAMES = 3
 _MOST_KINDS = 20
@@ -149,6 +151,8 @@ class _Search:
         for path in sorted(folder.iterdir()):
             if path.name.startswith(".") or path.name.lower() in _SYSTEM_FOLDERS:
                 self.passed_over["what is hidden"].append(path)
+            elif _CACHED.fullmatch(path.name):
+                self.passed_over["what the datasets library has cached"].append(path)
             elif not path.exists():
                 raise JobError(f"{path} is a link to nothing: mend it, or remove it")
             elif not path.is_dir():

@@ -94,7 +94,22 @@ def of_json(lines: Iterator[str], path: Path, column: str) -> Values:
             yield _field(records, place, column)
 
 
-def of_csv(lines: Iterator[str], path: Path, column: str) -> Values:
+def has_bare_quotes(lines: Iterable[str]) -> bool:
+    """Whether this is TSV with no quoting: each line is a whole record, and some line is none if quotes are marks."""
+    records = (line for line in lines if line.strip())
+    tabs, is_bare = next(records, "").count("\t"), False
+    csv.field_size_limit(_LONGEST_FIELD)
+    for line in records:
+        if not tabs or line.count("\t") != tabs:
+            return False
+        try:
+            next(csv.reader([line], delimiter="\t", strict=True))
+        except csv.Error:
+            is_bare = True
+    return is_bare
+
+
+def of_csv(lines: Iterator[str], path: Path, column: str, quotes_are_text: bool) -> Values:
     """The first line names the columns. The delimiter is the one that makes `column` one of them."""
     csv.field_size_limit(_LONGEST_FIELD)
     header = next((line for line in lines if line.strip()), "")
@@ -105,7 +120,10 @@ def of_csv(lines: Iterator[str], path: Path, column: str) -> Values:
     if (at := places[delimiter]) is None:
         raise _no_column(str(path), column, names[delimiter])
     columns = names[delimiter]
-    rows = csv.reader(lines, delimiter=delimiter, skipinitialspace=f"{delimiter} " in header, strict=True)
+    quote = None if quotes_are_text else '"'
+    rows = csv.reader(
+        lines, delimiter=delimiter, skipinitialspace=f"{delimiter} " in header, strict=True, quotechar=quote
+    )
     try:
         for number, row in enumerate(rows, 2):
             if not any(map(str.strip, row)) or row == columns:

@@ -84,9 +84,16 @@ def _values(path: Path, kind: str, encoding: str | None, column: str) -> records
     if kind in records.BINARY or records.is_binary(path):
         yield from records.of_binary(path, column)
         return
+    if kind in records.CSV:
+        is_bare = path.is_file() and records.has_bare_quotes(_lines(path, encoding))
+        yield from records.of_csv(_lines(path, encoding), path, column, is_bare)
+    else:
+        yield from records.of_json(_lines(path, encoding), path, column)
+
+
+def _lines(path: Path, encoding: str | None) -> Iterator[str]:
     with opened(path, encoding) as file:
-        lines = (_refuse_nul(line, f"{path}, line {number}") for number, line in enumerate(file, 1))
-        yield from (records.of_csv if kind in records.CSV else records.of_json)(lines, path, column)
+        yield from (_refuse_nul(line, f"{path}, line {number}") for number, line in enumerate(file, 1))
 
 
 def _plain_pieces(path: Path, encoding: str | None) -> Iterator[tuple[str, bool]]:
