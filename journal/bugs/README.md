@@ -17,7 +17,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
 | [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | **narrowed** |
 | [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
-| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | **narrowed** |
+| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | a limit |
 | [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
 | [LOST 11](lost-11-old-run-cannot-be-exported.md) | in an old run, `export` and `recover` time out on the log of handovers | fixed |
 | [LOST 12](lost-12-backed-epochs-on-full-disks.md) | on full disks peers tell backed epochs that are on no disk | fixed |
@@ -27,13 +27,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 16](lost-16-restored-organiser-undoes-an-order.md) | from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it | fixed |
 | [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | fixed |
 | [LOST 18](lost-18-recovery-puts-the-floor-back.md) | `recover --force` beside a working quorum loses what was saved during its prompt | fixed |
-| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
+| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | a limit |
 | [LOST 20](lost-20-restarted-holder-deletes-its-journals-base.md) | a restarted holder deleted the state that its journal begins with | fixed |
 | [LOST 23](lost-23-failed-step-in-the-replay.md) | one failed read during the journal's replay gave up the backed epochs | fixed |
 | [LOST 24](lost-24-journal-replays-a-dead-branch.md) | a journal that forked was replayed along its dead branch | fixed |
 | [LOST 25](lost-25-file-not-found-in-the-replay.md) | a file that was not found for a moment during the replay gave up the backed epochs | fixed |
 | [LOST 26](lost-26-unopened-update-beside-a-sleeper.md) | a holder that could not open one update took a sleeper's branch and deleted its journal | fixed |
-| [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | **narrowed** |
+| [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | a limit |
 | [LOST 28](lost-28-older-program-erases-an-order.md) | an older program erased a folder's order, and every anchor since | fixed |
 | [LOST 29](lost-29-restored-signer-votes-again.md) | a warrant's only signer was restored from a backup, and forked the log with the old voters | fixed |
 | [LOST 100](lost-100-late-rollback.md) | a late rollback goes to a checkpoint that every holder has deleted | fixed |
@@ -41,7 +41,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 102](lost-102-rollback-trusts-a-rotted-file.md) | `rollback` trusts a loan whose file has rotted | fixed |
 | [LOST 103](lost-103-missed-rollback-deletes-saves.md) | what a quorum saves after a rollback that it missed is deleted | fixed |
 | [LOST 104](lost-104-rollback-is-lost-with-one-disk.md) | a rollback that is "In effect" is lost with one disk | fixed |
-| [LOST 105](lost-105-backed-on-a-broken-journal.md) | epochs are backed on journals that are deleted or rotted | **narrowed** |
+| [LOST 105](lost-105-backed-on-a-broken-journal.md) | epochs are backed on journals that are deleted or rotted | a limit |
 | [LOST 106](lost-106-cache-deletes-users-shards.md) | the cache deleted the user's own shards | fixed |
 | [LOST 201](lost-201-offline-recovery-ends-the-chosen-history.md) | a recovery with the key offline ends the history that was chosen | fixed |
 | [LOST 280](lost-280-spare-copy-beside-the-only-one.md) | with the key offline, a forced order's spare copy is kept beside the only one | fixed |
@@ -97,7 +97,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 104](wrong-104-offline-export-gives-undone-weights.md) | `export --offline` writes weights that a rollback undid | fixed |
 | [WRONG 105](wrong-105-two-peers-in-one-folder.md) | with `lock` deleted, two peers share a key and back two histories | fixed |
 | [WRONG 106](wrong-106-export-says-that-nothing-is-saved.md) | `export` says that nothing is saved, when it cannot know | fixed |
-| [WRONG 107](wrong-107-spike-warning-names-a-deleted-checkpoint.md) | the warning of a spike names a checkpoint that no disk has | **narrowed** |
+| [WRONG 107](wrong-107-spike-warning-names-a-deleted-checkpoint.md) | the warning of a spike names a checkpoint that no disk has | a limit |
 | [WRONG 108](wrong-108-saved-is-none-after-a-rollback.md) | `saved` is `None` for the checkpoint that a rollback went back to | fixed |
 | [WRONG 109](wrong-109-long-absence-leaves-a-state.md) | a long absence leaves a state on a holder's disk for good | fixed |
 | [WRONG 110](wrong-110-wrapped-model-weighs-double.md) | a wrapped model weighed double | fixed |
@@ -403,7 +403,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
 | [LATE 13](late-13-swamped-downlinks.md) | a swarm on thin links kept falling apart | **narrowed** |
 | [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **narrowed** |
-| [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | **narrowed** |
+| [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | fixed |
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **narrowed** |
 | [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
 | [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |
@@ -424,7 +424,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 50](late-50-guests-wait-out-the-backoff.md) | after many restarts of one epoch, a round without a quorum kept its guests waiting | fixed |
 | [LATE 52](late-52-round-with-an-owner-that-refuses.md) | a round can stall for minutes on an owner that refuses every part | **narrowed** |
 | [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | fixed |
-| [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **open** |
+| [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **narrowed** |
 | [LATE 55](late-55-second-confirmation-waits.md) | without a quorum, the first answer after a skip came three seconds late | fixed |
 | [LATE 56](late-56-a-crowd-is-late.md) | a crowd of newcomers takes longer than a minute | **narrowed** |
 | [LATE 57](late-57-frozen-receivers.md) | frozen receivers make a sound uplink seem choked | fixed |

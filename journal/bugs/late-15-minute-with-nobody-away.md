@@ -1,6 +1,6 @@
 # LATE 15: after a blackout with a sleeper, voters wait a minute though nobody is away
 
-**Narrowed** to swarms that need a sleeper's vote, or that have lost two anchored updates. It costs time only. The history was right, and lost the one epoch that a blackout may.
+**Fixed.** The minute has gone, and with it the rules below ([one-promise-about-disks](../one-promise-about-disks.md)). `so_they_are_if_the_quorum_needs_the_sleepers_vote` and `so_they_are_if_the_last_two_anchored_updates_are_lost` pass unchanged.
 
 ## How it showed
 

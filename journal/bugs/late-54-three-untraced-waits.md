@@ -1,6 +1,6 @@
 # LATE 54: waits that last some seconds beyond their cause
 
-**Open.** All are traced, and all end by themselves.
+**Narrowed** to disks that are full or hang. The second cause, and the minute in 160002956, went with that minute ([one-promise-about-disks](../one-promise-about-disks.md)). All end by themselves.
 
 ## How it showed
 
@@ -26,6 +26,6 @@ The fuzzer found the first three among seeds 160000000..160004000, and we read t
 
 ## What is left
 
-All of it. A shorter minute would end the second cause, but a blackout's holders are promised that minute.
+The first cause.
 
 Seed 435001, with `--add full-disks,hung-disks,failed-reads`, waits for a seat at 5fe3615d and at aca1f257. That has not been traced either.

@@ -1,6 +1,6 @@
 # LOST 9: after sixteen musters with no quorum, an old state beat all the work since
 
-**Narrowed.** A branch remembers the anchored head through any number of musters. Only an anchor that none of its peers has heard of can be forgotten, which costs unbacked epochs.
+**A limit.** A branch remembers the anchored head through any number of musters. Only an anchor that none of its peers has heard of can be forgotten, which costs epochs that were never backed or saved ([one-promise-about-disks](../one-promise-about-disks.md)). What holds is in `a_head_that_a_branch_has_not_heard_of_is_remembered_for_a_hundred_view_changes_and_the_floor_for_ever`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # LOST 105: epochs are backed on journals that are deleted or rotted
 
-**Narrowed.** No update counts as synced after an earlier one or their state has been deleted or written to. In up to 16 MB of either, the same holds for rot.
+**A limit.** A damaged journal is replayed up to the damage, and the rest is computed again. `backed` no longer says that a disk has the epoch ([one-promise-about-disks](../one-promise-about-disks.md)), and what follows describes the code up to c82c81d5. What holds is in `a_holder_replays_its_journal_up_to_the_first_update_that_is_missing_or_damaged`.
 
 ## How it showed
 

@@ -1,7 +1,7 @@
 # LOST 19: restarted voters gave up backed epochs after a minute, while their holders were cut off
 
-**Narrowed.** [Its script](../../outside/bugs/open/lost_19_backed_epochs_are_given_up.py) loses 19 backed epochs with every disk whole. Having every peer journal small states [was tried](#every-peer-journals-small-states), and is not finished.
-Backed epochs that are out of reach get a minute, and the run falls back by 100 updates at most. Nothing saved is lost. The endless wait that is described below has since been [bounded](../bounded-waits.md).
+**A limit.** Unsaved epochs whose holders are 20 s late are computed again. `backed` no longer says that a disk has the epoch ([one-promise-about-disks](../one-promise-about-disks.md)), and what follows describes the code up to c82c81d5. What holds is in `restarted_voters_keep_over_a_hundred_backed_epochs_for_as_long_as_their_holders_are_cut_off`.
+The run falls back by 100 updates at most. Nothing saved is lost. The endless wait that is described below has since been [bounded](../bounded-waits.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # LOST 27: a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs
 
-**Narrowed.** A holder keeps the journals of up to 32 branches that it has left, while it has room. If it has given up the backed one, the run falls back by 100 updates at most. Nothing saved is lost.
+**A limit.** A holder keeps no journal of a branch that it has left for a better one. `backed` no longer says that a disk has the epoch ([one-promise-about-disks](../one-promise-about-disks.md)), and what follows describes the code up to c82c81d5. What holds is in `a_restarted_holder_that_takes_a_longer_branch_costs_at_most_a_hundred_updates`.
 
 ## How it showed
 

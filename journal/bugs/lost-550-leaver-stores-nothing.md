@@ -20,4 +20,5 @@ A peer that leaves stores its state whenever that fits (`Checkpoints::store_part
 
 ## Cost
 
-Such a peer starts again on a full disk. It says so, and tells no epoch until it has room. While it runs it still stores no state that cannot be saved, so a crash of all such holders loses the epochs that were not backed.
+Such a peer starts again on a full disk. It says so, and tells no epoch until it has room. While it runs it still stores no state that cannot be saved, so a crash of all such holders loses the epochs since the last save.
+It warns of that (`disk_nearly_full`), which `a_holder_that_stores_nothing_for_want_of_room_says_so_until_it_has_more` tests. To store the state would fill the disk, and a peer on a full disk cannot train.

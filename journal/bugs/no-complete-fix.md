@@ -72,10 +72,7 @@ Test: `no_peer_serves_ten_times_the_lookups_of_the_median_one`. The freezes and 
 
 ## LIMIT 11: the minute for an absent voter is the whole of promise 4's
 
-After a blackout a quorum waits a minute for any voter that is away, since that one may know of more ([LOST 7](lost-07-old-disks-vote.md)). A voter that is back with an
-empty folder counts as away. So the first answers come just after 60 s. A shorter wait would break the promise that a holder has a minute to come back.
-
-Test: `after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_away`.
+This is no longer so: the wait is 20 s ([one-promise-about-disks](../one-promise-about-disks.md)). Up to c82c81d5 a quorum waited a minute after a blackout for any voter that was away, so its first answers came just after 60 s.
 
 ## LIMIT 12: voters cannot know of a forced recovery that they have missed
 

@@ -1,6 +1,6 @@
 # WRONG 107: the warning of a spike names a checkpoint that no disk has
 
-**Narrowed.** The warning is right, and a holder keeps up to 1,024 older checkpoints while it has room. Found by an independent test of the saved history.
+**A limit.** The warning is right, and a holder keeps up to 1,024 older checkpoints while it has room, as the help of `--history` says. Found by an independent test of the saved history.
 
 ## How it showed
 
@@ -26,4 +26,4 @@ The warning's test is in `crates/cli/tests/volunteer/trouble.rs`.
 A holder reaches its `--history` much sooner, and its vote file can grow by 34 kB.
 
 Beyond 1,024 older checkpoints it still keeps only the past floors, which with the default `--history` concerns states under 16 MB. Each has its seal in memory and a record in the vote file, which is written with every vote,
-and 16 GB of a tiny model would be millions of them. To keep more, they would need an index of their own. `a_holder_keeps_thousands_of_checkpoints_if_there_is_room_for_them`, in `storage/tests.rs`, is expected to fail.
+and 16 GB of a tiny model would be millions of them. To keep more, they would need an index of their own. The test is `a_holder_keeps_1024_checkpoints_if_there_is_room_for_more`, in `storage/tests.rs`.

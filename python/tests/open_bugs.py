@@ -13,7 +13,6 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 EVIDENCE = {
     "hole-100": "Ada's machines by themselves",
     "hang-200": "`recover --yes` exits 2",
-    "lost-19": "the saved history now lacks epochs",
     "late-306": "MB",
     "late-780": "three epochs took",
 }

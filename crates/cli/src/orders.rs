@@ -626,7 +626,7 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, risk: Option<Risk>) 
     }
     if draft.is_head_unverified() {
         println!(
-            "  THAT STATE HAS NOT BEEN VERIFIED, and may be out of reach. The new voters wait a minute for it at most, and then go on from the best \
+            "  THAT STATE HAS NOT BEEN VERIFIED, and may be out of reach. The new voters wait 20 s for it at most, and then go on from the best \
              that they have, unless that lacks the checkpoint of epoch {floor}. What follows is said of the state of epoch {}.",
             draft.state.epoch
         );

@@ -41,11 +41,7 @@ fn play_with_timer(
     );
     let interventions = (45..duration_s).step_by(45).filter_map(|at_s| Some((f64::from(at_s), timer?))).collect();
     let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { interventions, ..Options::default() });
-    assert!(
-        played.halt.is_none() && played.report.passed_but_for(&["LIMIT 11", "HANG 420"]),
-        "seed {seed}: {}",
-        played.report
-    );
+    assert!(played.halt.is_none() && played.report.passed_but_for(&["HANG 420"]), "seed {seed}: {}", played.report);
     assert_nothing_saved_is_given_up(&played);
     played
 }
@@ -297,7 +293,7 @@ fn twenty_restarted_voters_of_a_large_swarm_let_everybody_train_and_nineteen_do_
             32 - back
         );
         let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
-        assert!(played.halt.is_none() && played.report.passed_but_for(&["LIMIT 11"]), "{}", played.report);
+        assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
         let applying = lines_since(&played, 60).filter(|line| matches!(line.entry, Entry::Applied { .. }));
         let count = HashSet::<_>::from_iter(applying.map(|line| &line.peer)).len();
         assert_eq!(count, if trains { 60 + back } else { 0 });

@@ -139,26 +139,26 @@ fn nobody_waits_after_a_blackout_for_the_epochs_of_a_losing_branch_whose_holder_
     let classes = &[("a", 6, 6.0), ("b", 1, 120.0), ("c", 1, 6.0)];
     for played in (Story { classes, events, interventions: &[], calm_s: 125.0 }).play(None) {
         // The voter of class `c` never returns, so they wait for it, and for nothing else.
-        let waits = played.lines.iter().filter(|line| line.t > 154.0).filter_map(|line| match line.entry {
+        let waits = played.lines.iter().filter(|line| line.t > 139.0).filter_map(|line| match line.entry {
             Entry::Waiting { wait } => wait,
             _ => None,
         });
         assert!(waits.into_iter().all(|wait| wait == Wait::Voters));
         for peer in (0..6).map(|index| format!("a-{index}")) {
-            let own = played.lines.iter().filter(|line| line.t < 154.0 && line.peer.as_deref() == Some(&*peer));
+            let own = played.lines.iter().filter(|line| line.t < 139.0 && line.peer.as_deref() == Some(&*peer));
             let last = own.map(|line| &line.entry).rfind(|entry| matches!(entry, Entry::Waiting { .. }));
             assert_eq!(last, Some(&Entry::Waiting { wait: Some(Wait::Voters) }));
         }
-        assert!((184.0..214.0).contains(&first_answer_s(&played, "a", 124.0)));
+        assert!((144.0..174.0).contains(&first_answer_s(&played, "a", 124.0)));
     }
 }
 
 #[test]
 fn the_round_of_a_peer_that_slept_through_a_blackout_is_not_anchored_before_the_holders_are_back() {
     let events = "{ at_s = 28, do = 'sleep', class = 'b', for_s = 13 },
-                  { at_s = 38, do = 'kill', pick = 'holder', share = 1.0, for_s = 30 },
+                  { at_s = 38, do = 'kill', pick = 'holder', share = 1.0, for_s = 12 },
                   { at_s = 38.2, do = 'kill', share = 1.0, for_s = 2 }";
-    let story = Story { classes: &[("a", 16, 4.0), ("b", 1, 4.0)], events, interventions: &[], calm_s: 69.0 };
+    let story = Story { classes: &[("a", 16, 4.0), ("b", 1, 4.0)], events, interventions: &[], calm_s: 51.0 };
     for played in story.play(None) {
         assert!(keeps(&played, "a", 37.0));
     }
@@ -185,8 +185,14 @@ fn a_swarm_whose_holders_are_all_wiped_goes_on_from_a_later_state() {
     }
 }
 
-/// A blackout from which only so many of the five holders come back. Most of the others restart once more.
-fn blackout_without_holders(back: usize, samples_per_s: u32, interventions: &[(f64, Intervention)]) -> Played {
+/// A blackout from which only so many of the five holders come back. Most of the others are off again from
+/// `again_s`, for 25 s.
+fn blackout_without_holders(
+    back: usize,
+    samples_per_s: u32,
+    again_s: u32,
+    interventions: &[(f64, Intervention)],
+) -> Played {
     let text = "
         seed = 1
         duration_s = 260
@@ -198,17 +204,17 @@ fn blackout_without_holders(back: usize, samples_per_s: u32, interventions: &[(f
                  { at_s = 15, do = 'join', class = 'most', count = 12 },
                  { at_s = 100, do = 'kill', class = 'holder', count = GONE },
                  { at_s = 100.01, do = 'kill', share = 1.0, for_s = 5 },
-                 { at_s = 140, do = 'kill', class = 'most', share = 1.0, for_s = 25 }]";
+                 { at_s = AGAIN, do = 'kill', class = 'most', share = 1.0, for_s = 25 }]";
     let text = text.replace("GONE", &(5 - back).to_string()).replace("per_s = 4", &format!("per_s = {samples_per_s}"));
-    let scenario = Scenario::parse(&text, &[]).unwrap();
+    let scenario = Scenario::parse(&text.replace("AGAIN", &again_s.to_string()), &[]).unwrap();
     let played = sim::play(&scenario, &Options { interventions: interventions.to_vec(), ..Options::default() });
-    assert!(played.report.passed_but_for(&["LIMIT 11", "LOST 19"]), "{}", played.report);
+    assert!(played.report.passed(), "{}", played.report);
     played
 }
 
 #[test]
 fn a_swarm_without_over_a_hundred_backed_epochs_says_so_until_the_organiser_recovers() {
-    let played = blackout_without_holders(0, 40, &[(245.0, Intervention::Recovery)]);
+    let played = blackout_without_holders(0, 40, 140, &[(245.0, Intervention::Recovery)]);
     assert!(first_answer_s(&played, "few", 100.02) > 245.0);
     let is_theirs = |line: &&Line| line.t < 245.0 && line.peer.as_ref().is_some_and(|peer| peer.starts_with("few"));
     let mut waits = played.lines.iter().filter(is_theirs).filter(|line| matches!(line.entry, Entry::Waiting { .. }));
@@ -219,17 +225,17 @@ fn a_swarm_without_over_a_hundred_backed_epochs_says_so_until_the_organiser_reco
 }
 
 #[test]
-fn a_swarm_without_fewer_backed_epochs_goes_on_a_minute_after_its_quorum_is_back() {
-    let answer_s = first_answer_s(&blackout_without_holders(0, 4, &[]), "few", 100.02);
-    assert!((200.0..245.0).contains(&answer_s), "{answer_s}");
+fn a_swarm_without_fewer_backed_epochs_goes_on_within_a_minute_after_its_quorum_is_back() {
+    let answer_s = first_answer_s(&blackout_without_holders(0, 4, 120, &[]), "few", 100.02);
+    assert!((145.0..190.0).contains(&answer_s), "{answer_s}");
 }
 
 #[test]
 fn a_peer_says_that_it_waits_for_as_long_as_a_quorum_that_came_back_later_does() {
-    let played = blackout_without_holders(1, 4, &[]);
+    let played = blackout_without_holders(1, 4, 120, &[]);
     let answer_s = first_answer_s(&played, "few", 100.02);
     let mut ends = played.lines.iter().filter(|line| matches!(line.entry, Entry::Waiting { wait: None }));
-    assert!(answer_s > 200.0 && ends.all(|line| line.t < 165.0 || line.t > answer_s - 10.0), "{answer_s}");
+    assert!(answer_s > 165.0 && ends.all(|line| line.t < 145.0 || line.t > answer_s - 10.0), "{answer_s}");
 }
 
 #[test]

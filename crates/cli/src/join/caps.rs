@@ -27,7 +27,7 @@ pub struct Caps {
     /// Data sent and received in a calendar month, such as 500GB, or none. The folder remembers it
     #[arg(long, value_name = "SIZE", value_parser = size)]
     max_monthly: Option<Cap>,
-    /// The disk that older checkpoints may take, for rollbacks, such as 50GB or 0B. The folder remembers it [default: 16GB]
+    /// The disk that older checkpoints may take, for rollbacks, such as 50GB or 0B. At most 1,024 are kept, however much room there is. The folder remembers it [default: 16GB]
     #[arg(long, value_name = "SIZE", value_parser = room)]
     history: Option<u64>,
 }

@@ -1,18 +1,19 @@
 //! Checks that an update which a user was told is backed stays in the history, while voters that had it run (promise 6).
 //!
-//! Voters that have restarted may give it up after a minute, and fall back by 100 updates at most. Whom a blackout must wait
+//! Voters that have restarted may give it up after 20 s, and fall back by 100 updates at most from what their disks had. Whom a blackout must wait
 //! for is for [`blackouts`](super::blackouts) to judge.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::Promise::FreshAnswers;
-use super::{Excuse, Findings, Forks};
+use super::blackouts::WAIT_S;
+use super::{Findings, Forks};
 use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
 
-/// Without an order, no anchor's head has over so many updates fewer than a seal that was told as backed.
+/// Without an order, no anchor's head has over so many updates fewer than a seal that was told as backed, and was on a disk.
 pub(super) const MAX_GIVEN_UP: usize = 100;
-/// How long restarted voters wait for backed updates that they lack.
-const WAIT_S: f64 = 60.0;
+/// The anchors show within this long what a voter has on its disk.
+const REPORTED_S: f64 = 10.0;
 
 pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_s: &[f64], findings: &mut Findings) {
     let kept = Vec::from_iter(history.last().iter().map(|known| known.sealed.seal));
@@ -49,7 +50,9 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_
             continue;
         }
         let (told, kept) = (history.closed(seal), history.closed(left.head));
-        if kept + MAX_GIVEN_UP < told {
+        let is_far = |on_disk| history.descends(seal, on_disk) && kept + MAX_GIVEN_UP <= history.closed(on_disk);
+        let was_on_disk = || keeper(lines, history, had.unwrap_or(left), line.t - REPORTED_S, is_far).is_some();
+        if kept + MAX_GIVEN_UP < told && was_on_disk() {
             let evidence = format!("called {told} updates backed, and at {left_s:.1} s the voters fell back to {kept}");
             findings.blame(FreshAnswers, line, epoch, evidence);
             continue;
@@ -84,11 +87,7 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_
                 let evidence =
                     format!("called an update backed that was left after {waited_s:.1} s, though {keeper} had it");
                 findings.blame(FreshAnswers, line, epoch, evidence);
-                continue;
             }
-            let evidence =
-                || format!("called an update backed that restarted voters left at {left_s:.1} s, in no blackout");
-            findings.let_off(Excuse::VotersRestarted, line, epoch, evidence);
         }
     }
 }

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::Promise::FreshAnswers;
 use super::circles::Circles;
 use super::holdings::{Holding, Holdings};
-use super::{CALM_S, Excuse, Findings, Forks};
+use super::{CALM_S, Findings, Forks};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 use crate::scenario::Deed;
 
 /// How long a swarm waits for the holders of its newest epochs, once anybody is back.
-const WAIT_S: f64 = 60.0;
+pub(super) const WAIT_S: f64 = 20.0;
 /// What a holder needs, once it is back, to read its disk and be heard.
 const HEARD_AFTER_S: f64 = 10.0;
 
@@ -133,11 +133,6 @@ pub(super) fn check<'a>(
         let epoch = history.seal(*seal).map_or(0, |known| known.sealed.epoch);
         if let Some(evidence) = watch.judge(blackout, answer, left) {
             findings.blame(FreshAnswers, answer, epoch, evidence);
-        } else if left + 1 < blackout.told {
-            findings.let_off(Excuse::BlackoutLoss, answer, epoch, || {
-                let richer: Vec<_> = blackout.kept.iter().filter(|(_, kept)| **kept > left).collect();
-                format!("{}; as it began, more were with {richer:?}", blackout.loss(left))
-            });
         }
     }
     began_s

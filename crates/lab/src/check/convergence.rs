@@ -15,8 +15,6 @@ use crate::scenario::Deed;
 pub const CALM_S: f64 = 60.0;
 /// A peer with a full disk follows the seals in private. Once it has room, it has this long to write its mark and say so.
 const FIND_ROOM_S: f64 = 10.0;
-/// How long a swarm at rest may wait for a newer state, once it has had its minute to come together.
-const WAIT_S: f64 = 60.0;
 /// How long it may take from the end of a wait to the first answer: a round, an anchor and a skip.
 const FIRST_ANSWER_S: f64 = 10.0;
 /// A guest that has caught up later than this before a seal may be too late for that seal's roster.
@@ -247,16 +245,9 @@ impl<'a> Swarm<'a> {
             Wait::State => self.holdings.lack_state(members),
             Wait::Backed => self.holdings.lack_backed(members),
             Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),
-            // A running branch that lacks the head gets no votes for a minute either.
-            Wait::NewerState if members.iter().any(is_running) => {
-                t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_head(members)
-            }
-            _ if members.iter().any(is_running) => false,
-            Wait::Unanchored => self.holdings.lack_quorum(members),
-            Wait::Voters => t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_voter(members),
-            Wait::NewerState => {
-                t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_newer_state(members)
-            }
+            Wait::Unanchored => !members.iter().any(is_running) && self.holdings.lack_quorum(members),
+            // Those who are away are no reason to be late.
+            Wait::NewerState | Wait::Voters => false,
         }
     }
 
@@ -430,7 +421,7 @@ impl<'a> Swarm<'a> {
                         Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Unanchored => Excuse::NoQuorum,
                         Wait::State => Excuse::NoState,
                         Wait::Backed => Excuse::NoBackedState,
-                        _ => Excuse::BlackoutsMinute,
+                        _ => Excuse::CannotMark,
                     };
                     let evidence =
                         || format!("waits for {wait} among {}; {}", members.len(), self.absent_voters(members));

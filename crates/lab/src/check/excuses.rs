@@ -14,8 +14,6 @@ pub enum Excuse {
     NoState,
     /// Peers wait or save nothing, since the best state in reach is over 100 updates short of the backed epoch.
     NoBackedState,
-    /// After a blackout a peer says that it waits for those who are away, and somebody is.
-    BlackoutsMinute,
     /// A new peer has caught up and says that it waits for a seat, and no epoch has ended since, or one only just has.
     NextEpoch,
     /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch.
@@ -43,10 +41,6 @@ pub enum Excuse {
     NewcomerShutOut,
     /// Peers train and save nothing, and some of the voters that they lack left in good order or are back with new keys.
     VotersNotReplaced,
-    /// A blackout has lost more than one epoch, which only absent or harmed disks had.
-    BlackoutLoss,
-    /// Restarted voters have given up backed updates in no blackout, after a minute or because no voter's disk had them.
-    VotersRestarted,
 }
 
 /// Why an excuse is no violation. Each names its entry in journal/bugs.
@@ -65,11 +59,9 @@ impl Excuse {
         match self {
             Self::NewcomerShutOut => KnownIssue("LATE 1"),
             Self::NextEpoch => KnownIssue("LATE 14"),
-            Self::BlackoutsMinute => KnownIssue("LIMIT 11"),
             Self::VotersNotReplaced => KnownIssue("HANG 4"),
             Self::AwaitsClaim => KnownIssue("HANG 420"),
             Self::Forked | Self::ConfirmedUnaware => KnownIssue("LOST 7"),
-            Self::BlackoutLoss | Self::VotersRestarted => KnownIssue("LOST 19"),
             Self::CannotMark => KnownIssue("LIMIT 570"),
             Self::CopyJustLost => KnownIssue("CHECK 2"),
             Self::NoState | Self::NoBackedState => Proof("LIMIT 1"),

@@ -79,7 +79,6 @@ pub(super) struct Holdings<'a> {
     /// Whether there have ever been three voters, or an order.
     has_had_three: bool,
     keys: Keys<'a>,
-    highest_epoch: u64,
     t: f64,
 }
 
@@ -96,7 +95,6 @@ impl<'a> Holdings<'a> {
             overruled,
             has_had_three: false,
             keys,
-            highest_epoch: 0,
             t: f64::MIN,
         }
     }
@@ -126,7 +124,6 @@ impl<'a> Holdings<'a> {
                         is_of_few && (peer.could_go_on_alone || is_enough || anchor.signers == [(*name).clone()]);
                 }
             }
-            Entry::Sealed(sealed) => self.highest_epoch = self.highest_epoch.max(sealed.epoch),
             Entry::Doing { .. } | Entry::Offered(_) => return,
             _ => {}
         }
@@ -205,21 +202,6 @@ impl<'a> Holdings<'a> {
         }
     }
 
-    /// Whether somebody else could bring a state that these peers lack: one of a later epoch than any of theirs, or
-    /// one with the head that the voters anchored last.
-    pub fn lack_newer_state(&self, peers: &[&Name]) -> bool {
-        self.lack_somebody(peers)
-            && (self.lack_head(peers) || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
-    }
-
-    /// Nobody can tell a key that is gone from a peer that is away. One whose disk hangs cannot finish starting.
-    fn lack_somebody(&self, peers: &[&Name]) -> bool {
-        let is_away = |(name, peer): (&&Name, &Holding)| {
-            peer.exit != Some(Exit::End) && (!peers.contains(name) || peer.writes.hang())
-        };
-        self.peers.iter().any(is_away) || self.keys.is_any_gone()
-    }
-
     /// Whether these peers may not go on from what they have, however long they wait: their best state is too far short of
     /// the backed seal, or lacks it while the disks of all who can be dialled hang.
     pub fn lack_backed(&self, peers: &[&Name]) -> bool {
@@ -230,33 +212,6 @@ impl<'a> Holdings<'a> {
         let dialable = Vec::from_iter(peers.iter().map(|name| &self.peers[name]).filter(|peer| !peer.is_undialable));
         let all_hang = !dialable.is_empty() && dialable.iter().all(|peer| peer.writes.hang());
         !states.iter().any(is_near) || all_hang && !states.iter().any(has_it)
-    }
-
-    /// Whether these peers have no state with the head that the voters anchored last.
-    pub fn lack_head(&self, peers: &[&Name]) -> bool {
-        let has_head =
-            |anchor: &Anchored| self.states(peers).into_iter().any(|seal| self.history.descends(seal, anchor.head));
-        self.newest().is_some_and(|anchor| anchor.number > 0 && !has_head(anchor))
-    }
-
-    /// Whether a voter is not among these peers. The newest anchor may be known only to its leader, and a disk that was
-    /// put back since goes by an older one.
-    pub fn lack_voter(&self, peers: &[&Name]) -> bool {
-        let has_forgotten =
-            |name: &&Name| self.peers[name].forgot_s.as_ref().is_some_and(|it| it.contains(&self.newest_at_s));
-        let newest = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
-        let old_s =
-            peers.iter().filter(|name| has_forgotten(name)).filter_map(|name| self.peers[name].forgot_s.clone());
-        let old = old_s.filter_map(|lost_s| Some(self.history.anchors(f64::MIN..=*lost_s.start()).last()?.1));
-        // One whose disk hangs cannot finish starting.
-        let hangs = |name: &Name| self.peers.get(name).is_some_and(|peer| peer.writes.hang());
-        let mut anchors = newest.chain(self.overruled).chain(old);
-        anchors.any(|anchor| {
-            anchor
-                .voters
-                .iter()
-                .any(|voter| !peers.contains(&&voter.0) || !self.keys.is_alive(voter) || hangs(&voter.0))
-        })
     }
 
     /// Whether these peers cannot make the next anchor. The newest may be known only to its leader, so its own voters

@@ -57,7 +57,7 @@ pub enum Promise {
     CatchingUp,
     /// 5. Saved means three matching copies, kept until a newer one is saved, and every later history descends from it.
     Checkpoints,
-    /// 6. A peer that comes back answers nothing from the past, and a blackout loses at most one epoch.
+    /// 6. A peer that comes back answers nothing from the past, and no work is given up that is in reach.
     FreshAnswers,
 }
 

@@ -34,7 +34,6 @@ mod folder;
 pub mod format;
 mod home;
 mod jotting;
-mod journal_check;
 pub(crate) mod last_epoch;
 mod lock;
 mod mark;
@@ -73,7 +72,6 @@ pub use folder::{
 };
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
-pub(crate) use journal_check::JournalCheck;
 pub(crate) use lock::Lock;
 pub use lock::is_idle;
 pub use mark::MARK_FILES;

@@ -14,8 +14,7 @@ use tracing::warn;
 
 use super::seal_search;
 use super::worker::{Reports, Worker, measured};
-use crate::clock::Clock;
-use crate::disk::{self, Deletions, Folder, JournalCheck, Lock, Page, Room, SealIndex};
+use crate::disk::{self, Deletions, Folder, Lock, Page, Room, SealIndex};
 use crate::status::Paperwork;
 
 /// With the limit on a worker's backlog, this bounds the seals that wait for a disk that hangs.
@@ -79,8 +78,7 @@ impl Storage {
             let written = lock_for_votes.renew().and_then(|()| votes.write(&file, &handovers, is_vouched));
             reports.finish(job, "write the vote file", written.map(|()| Vec::new()));
         })?;
-        let (run, clock, mut journal) = (charter.clone(), Clock::start(), JournalCheck::default());
-        let (base, undeleted_updates, undeleted_states) = (journal.base(), Deletions::default(), Deletions::default());
+        let (run, undeleted_updates, undeleted_states) = (charter.clone(), Deletions::default(), Deletions::default());
         let retry_updates = {
             let (undeleted, updates) = (undeleted_updates.clone(), updates.clone());
             move || undeleted.retry(|seal| updates.delete(seal))
@@ -89,14 +87,12 @@ impl Storage {
             UpdateTask::Store(job, seal, update) => {
                 undeleted_updates.cancel(seal.hash());
                 let fits = room_for_updates.fits_update(seal.charter(&run).bytes(Stage::Update));
-                let store =
-                    || fits.and_then(|()| updates.store(&seal, update)).inspect_err(|_| room_for_updates.doubt());
-                let stored = journal.check(clock.now()).and_then(|()| store()).map(|()| Vec::new());
-                let is_stored = stored.is_ok();
-                reports.finish(job, format_args!("store the update of epoch {}", seal.epoch), stored);
-                if is_stored {
-                    journal.add(seal.hash(), updates.path(&seal));
-                }
+                let stored = fits.and_then(|()| updates.store(&seal, update)).inspect_err(|_| room_for_updates.doubt());
+                reports.finish(
+                    job,
+                    format_args!("store the update of epoch {}", seal.epoch),
+                    stored.map(|()| Vec::new()),
+                );
             }
             UpdateTask::Load(job, seal) => {
                 let update =
@@ -105,7 +101,6 @@ impl Storage {
                 finish_load(reports, job, format_args!("load the update of epoch {}", seal.epoch), update);
             }
             UpdateTask::Delete(seal) => {
-                journal.forget(seal);
                 undeleted_updates.note("an update", seal, updates.delete(seal));
             }
         })?;
@@ -114,12 +109,8 @@ impl Storage {
         let files = Worker::spawn_merging("disk", reports, merge, move |task, reports| match task {
             Task::Store { job, seal, state, checkpoint } => {
                 undeleted_states.cancel(seal.hash());
-                base.forget(seal.hash());
                 let store = |()| states.store(&charter.model, &seal, state, checkpoint).map(|()| Vec::new());
                 let stored = room.fits_state().map_err(Into::into).and_then(store).inspect_err(|_| room.doubt());
-                if stored.is_ok() {
-                    base.set(seal.hash(), states.path(&seal));
-                }
                 reports.finish(job, format_args!("store the state of epoch {}", seal.epoch), stored);
             }
             Task::Load(job, seal) => {
@@ -147,7 +138,6 @@ impl Storage {
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
             Task::Delete(seal) => {
-                base.forget(seal);
                 undeleted_states.note("a state", seal, states.delete(seal));
             }
             Task::Log(new) => {

@@ -300,6 +300,8 @@ pub enum Warning {
     },
     /// It cannot write its mark, so it announces no new epoch and offers no gradients.
     CannotMark,
+    /// Too few peers are online to save, and its disk has room for only one more state, which it keeps for a checkpoint.
+    DiskNearlyFull,
     /// After its start the run went on from an older state than it had reached, since no better one was left.
     WentBack {
         /// How many updates the run had.
@@ -383,6 +385,10 @@ impl fmt::Display for Warning {
             Self::CannotMark => f.write_str(
                 "this peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients: \
                  free some space on that disk, or check it",
+            ),
+            Self::DiskNearlyFull => f.write_str(
+                "this peer's disk has room for only one more state, so it stores its progress only when it is stopped in \
+                 good order, and a crash can cost the epochs since the last saved checkpoint: free some space on that disk",
             ),
             Self::WentBack { had, kept } => write!(
                 f,

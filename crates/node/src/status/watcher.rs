@@ -389,6 +389,7 @@ impl Watcher {
             anothers => trainers.or(anothers),
         };
         let mark = peer.cannot_mark.then_some(Warning::CannotMark);
+        let mark = mark.or(peer.keeps_last_room.then_some(Warning::DiskNearlyFull));
         if peer.has_conflict && self.conflict_at.is_none() {
             // Also for a user who shows no progress and asks for no status.
             warn!("{}", Warning::Conflict);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use crate::allreduce::round_leader::RoundLeader;
 use crate::membership::turns::Turns;
 use crate::runtime::context::Context;
-use crate::types::anchor::SHORT_GRACE;
 use crate::types::charter::Settings;
 use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
@@ -196,20 +195,6 @@ pub(crate) fn is_outdated(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bo
     leader.age(cx) > YOUNG
         && is_gathered(cx, leader, plan)
         && (others().any(|id| !leader.register.has(id)) || leader.believed_infos(cx, plan).iter().any(has_changed))
-}
-
-/// Whether the round should begin again because voters that have just started wait for a head that nobody has, though
-/// all seem to be back. Only a new roster shows them so, and no seal will soon bring one.
-pub(crate) fn must_show_all_are_back(cx: &Context, leader: &RoundLeader, plan: &Plan, parent: &Seal) -> bool {
-    let is_present = |peer| plan.info_of(peer).is_some_and(|info| leader.register.has(info.contact.id));
-    // The voters count from when they came into the round, which is a little later.
-    leader.age(cx) > SHORT_GRACE + YOUNG
-        && cx.anchors.lacks_head(parent)
-        && !cx.anchors.awaits_backed(plan, parent)
-        && leader.outlook().within().is_none_or(|within| within > DISTANT)
-        && is_gathered(cx, leader, plan)
-        && leader.register.present().any(|info| info.started.is_some())
-        && cx.anchors.keepers(parent).all(is_present)
 }
 
 /// Whether a rollback has come since the round's parent. Only a view change's round may seal under it.

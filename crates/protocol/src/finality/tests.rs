@@ -217,12 +217,6 @@ fn a_head_that_a_branch_has_not_heard_of_is_remembered_for_a_hundred_view_change
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 9")]
-fn a_head_that_a_branch_has_not_heard_of_is_never_forgotten() {
-    assert_eq!(tier_by_unheard_head(70, 70), Tier::HasHead, "known issue LOST 9: its own ancestor outranks the branch");
-}
-
-#[test]
 fn a_rollback_ends_the_branch_that_it_undoes_and_a_recovery_does_not() {
     let floor = child(&Seal::genesis(&CHARTER), 1);
     let undone = child(&floor, 0);

@@ -88,8 +88,6 @@ pub struct Peer {
     anchoring: Anchoring,
     clearance: Clearance,
     hearsay: Hearsay,
-    /// Whether it has had a quorum in this life. It then knows all that was anchored before, whatever its disk.
-    has_had_quorum: bool,
     /// When it last asked for anchors, and whether it has warned of a log that conflicts with its own.
     asked_anchors_at: Option<Time>,
     has_conflict: bool,
@@ -167,7 +165,6 @@ impl Peer {
             anchoring,
             clearance: Clearance::default(),
             hearsay: Hearsay::default(),
-            has_had_quorum: false,
             asked_anchors_at: None,
             has_conflict: false,
             refused_logs: BTreeMap::new(),

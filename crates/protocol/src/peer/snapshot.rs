@@ -43,6 +43,8 @@ pub struct Snapshot {
     /// Whether its last try at writing its mark failed, or does not end. If so it announces no new epoch. Before its
     /// first answer it writes no mark, and the same is said of its vote file.
     pub cannot_mark: bool,
+    /// Whether its disk is so nearly full that it stores none of the states that its small swarm cannot save.
+    pub keeps_last_room: bool,
     /// Its round, if that is working.
     pub round: Option<RoundSnapshot>,
     /// The states and updates that it is fetching.
@@ -143,12 +145,11 @@ impl Peer {
             let voters = self.cx.anchors.voters().list().iter().filter(|voter| voter.is_in(&round.plan));
             let saved = self.replica.assurance.saved.map(|saved| saved.rank.epoch);
             let anchor = self.cx.anchors.newest();
-            let lacks_backed = self.awaits_backed() || anchor.lacks_lasting(&round.parent) && self.withholds_vote();
             Some(RoundSnapshot {
                 seated: round.seat.is_some(),
                 heads,
                 voters: voters.count() as u32,
-                awaits_backed: lacks_backed.then_some(anchor.lasting.epoch),
+                awaits_backed: self.awaits_backed().then_some(anchor.lasting.epoch),
                 saved_copies: round.copies.filter(|(epoch, _)| Some(*epoch) == saved).map(|(_, copies)| copies),
                 due_in: round.outlook(self.cx.now).within(),
             })
@@ -165,6 +166,7 @@ impl Peer {
             is_end_unconfirmed: self.finishing.is_unconfirmed,
             has_conflict: self.has_conflict,
             set_aside: self.checkpoints.set_aside().collect(),
+            keeps_last_room: self.checkpoints.keeps_last_room(&self.cx, self.replica.tip()),
             cannot_mark: self.replica.mark.is_failing(&self.cx)
                 || !self.replica.has_announced() && self.anchoring.working_file(&self.cx).is_none(),
             round,

@@ -6,13 +6,11 @@
 //! only an anchor or a confirmation can begin one.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::Peer;
-use crate::round::Round;
 use crate::types::anchor::{
-    ANCHOR_EVERY, AnchorBody, AnchorId, AnchorLog, SHORT_GRACE, Tier, Voter, could_confirm, is_away, may_have_more,
+    ANCHOR_EVERY, AnchorBody, AnchorId, AnchorLog, Tier, Voter, could_confirm, is_away, may_have_more,
 };
 use crate::types::branch::Rank;
 use crate::types::ids::{Epoch, PeerKey, RoundId};
@@ -22,33 +20,28 @@ use crate::types::time::{Time, ms};
 use crate::wire::assurance::Assurance;
 use crate::wire::note::{Note, Wait};
 
-/// How long a swarm at rest waits for machines that it could do without.
-const GRACE: Duration = ms(60_000);
+/// Machines that come back together do not all start in the same second. So for this long after it has first met enough
+/// others, a voter that has yet to answer leaves the absent time to bring a better state, or to show that its disk is old.
+/// No new round, branch or anchor begins that time again, so no chain of waits can outlast promise 4's minute.
+const START_GRACE: Duration = ms(20_000);
+/// How long a peer looks for a quorum in a run that may go on without one.
+const ALONE_AFTER: Duration = ms(60_000);
 
 /// How long a peer that has just started has waited.
 #[derive(Default)]
 pub(super) struct Clearance {
-    /// Since when it has had a state to go on from, and since when a quorum too.
+    /// Since when it has had a state to go on from.
     able_since: Option<Time>,
-    quorate_since: Option<Time>,
+    /// When it was first in a round that ran, or had enough voters to begin.
+    met_at: Option<Time>,
+    /// Whether a quorum has anchored a round in which it had a seat, and so has done the waiting.
+    has_waited: bool,
     /// What the roster of its round says, and of which round and anchor that is.
     lack: Option<((RoundId, AnchorId), Option<Wait>)>,
-    /// The newest anchor and the round that it names, if it has had a seat there.
-    met_in: Option<(AnchorId, Arc<Plan>)>,
-    /// What the voters who had no seat there wait for, if their votes are needed.
-    others_lack: Option<Wait>,
     /// The anchored head when a quorum came to be on its tip's branch. No epoch is backed until its user's has got there.
     backed_from: Option<Rank>,
     /// Since when its rosters have had a quorum of the voters, if the last one had.
     quorum_listed_since: Option<Time>,
-    /// Since when it has been going on along a branch that lacks the anchored head.
-    astray_since: Option<Time>,
-    /// Until its first answer, the members of every tip that it has had, and the round of the last such tip.
-    expected: (BTreeSet<PeerKey>, Option<RoundId>),
-    /// The anchored head, if one of those tips was near enough to it to list the peers who may hold it.
-    was_near: Option<Rank>,
-    /// Since when it has been astray with all of those, and every voter, in its roster.
-    complete_since: Option<Time>,
     /// Whether it has seen a running round work, and has been in none since that waits for an anchor.
     has_joined: bool,
     /// The waking in which it had a quorum and could not write its mark, and so lost its seat or soon will.
@@ -88,11 +81,6 @@ impl Peer {
     /// Works out whether it may go on and what to tell its user, before anything is announced.
     pub(super) fn assure(&mut self) {
         let waits = self.wait();
-        let goes_on = !self.replica.is_held_back || self.clearance.has_joined;
-        let is_astray = goes_on && self.cx.anchors.lacks_head(self.replica.tip()) && !self.has_left_the_head();
-        self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
-        let is_complete = self.is_everybody_back();
-        self.clearance.complete_since = is_complete.then(|| self.clearance.complete_since.unwrap_or(self.cx.now));
         let lists_this_waking =
             |plan: &Plan| plan.seat_of(self.cx.me.id).is_some_and(|seat| plan.info(seat).wakes == self.cx.wakes);
         let is_listed = self.anchoring.rounds.anchored(&self.cx).is_some_and(|round| lists_this_waking(&round.plan));
@@ -111,7 +99,7 @@ impl Peer {
             head.is_some_and(|head| replica.assurance.has_quorum || told.is_some_and(|it| it.has_behind_it(head)));
         // The deciders may be cut off with a seal that the quorum never hears of, and so may the leader with an anchor.
         let (anchor, tip) = (self.cx.anchors.newest(), replica.tip());
-        let kept = [anchor.lasting, anchor.floor.rank].into_iter().filter(|&it| tip.has_behind_it(it));
+        let kept = [anchor.backed, anchor.floor.rank].into_iter().filter(|&it| tip.has_behind_it(it));
         let backed = match (told, kept.max_by_key(|it| it.epoch).filter(|_| has_quorum)) {
             (_, None) => None,
             (None, _) => replica.assurance.backed,
@@ -135,13 +123,10 @@ impl Peer {
             let has_all = |it: &Seal| it.has_behind_it(head) && it.has_behind_it(anchor.floor.rank);
             is_quorate && is_in_touch && self.is_ready() && told.is_some_and(has_all)
         });
-        self.has_had_quorum |= has_quorum;
         let is_cleared = has_quorum || had_quorum || is_named || self.is_confirmed();
         let waits = self.hold_first_answer(is_cleared, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
-        let is_at_rest = self.replica.is_held_back && !self.clearance.has_joined;
-        let waits = waits.or(self.clearance.others_lack.filter(|_| is_at_rest));
         let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
@@ -205,16 +190,18 @@ impl Peer {
         // A large update takes long to fetch, and the voters need it too.
         let is_arriving = self.replica.position().is_some_and(|seal| seal.hash() != round.parent.hash())
             && self.replica.assurance.waits != Some(Wait::Votes);
-        // Its own minute may be over, but the voter that completed the quorum may only then have begun its own.
-        let others_may_wait = self.clearance.astray_since.is_some()
-            && self.clearance.quorum_listed_since.is_some_and(|at| self.cx.since(at) < GRACE);
+        // Its own grace may be over, but the voter that completed the quorum may only then have begun its own.
+        let is_quorum_new = self.clearance.quorum_listed_since.is_some_and(|at| self.cx.since(at) < START_GRACE);
+        let lacks_head = self.cx.anchors.lacks_head(self.replica.tip());
         Some(match round.seat {
             // A seat would not help while the voters wait for the anchored head.
-            None if self.is_newly_astray() => Wait::NewerState { epoch: anchor.head.epoch },
+            None if lacks_head && self.is_in_grace() => Wait::NewerState { epoch: anchor.head.epoch },
             None => Wait::Seat,
             Some(_) if present < needed => Wait::Quorum { present, needed, voters },
             Some(_) if self.awaits_backed() => Wait::Backed { epoch: anchor.lasting.epoch },
-            Some(_) if self.is_newly_astray() || others_may_wait => Wait::NewerState { epoch: anchor.head.epoch },
+            Some(_) if lacks_head && (self.is_in_grace() || is_quorum_new) => {
+                Wait::NewerState { epoch: anchor.head.epoch }
+            }
             Some(_) if is_arriving => Wait::Seat,
             Some(_) => Wait::Votes,
         })
@@ -224,7 +211,8 @@ impl Peer {
     fn wait(&mut self) -> Option<Wait> {
         let (cx, anchor) = (&self.cx, self.cx.anchors.newest());
         if !self.may_go_on() {
-            (self.replica.is_held_back, self.clearance) = (true, Clearance::default());
+            self.clearance = Clearance { met_at: self.clearance.met_at, ..Clearance::default() };
+            self.replica.is_held_back = true;
             return (!self.checkpoints.is_reading()).then_some(Wait::State { epoch: anchor.floor.rank.epoch });
         }
         // Before the first save any tip may go on. A peer that has been in the run, or begins it, still needs a state.
@@ -238,16 +226,17 @@ impl Peer {
             return Some(unanchored);
         }
         if let Some(round) = self.round.as_ref().filter(|round| self.leaders_unread() && !round.is_running(cx)) {
-            return lack(&cx.anchors, &round.plan, &round.parent, false);
+            return lack(&cx.anchors, &round.plan, &round.parent);
         }
         let Some(round) = self.round.as_ref().filter(|_| self.is_ready()) else {
             // Between rounds, keep reporting the last reason for waiting.
             return self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| self.replica.is_held_back);
         };
         let able_since = *self.clearance.able_since.get_or_insert(cx.now);
-        let may_go_alone = cx.charter.go_on_alone && cx.since(able_since) >= GRACE;
+        let may_go_alone = cx.charter.go_on_alone && cx.since(able_since) >= ALONE_AFTER;
         // Papers may be old mail, so a round counts as running only once it has answered.
         self.clearance.has_joined = round.is_running(cx) && (round.has_worked() || self.clearance.has_joined);
+        self.clearance.met_at = self.clearance.met_at.or(self.clearance.has_joined.then_some(cx.now));
         self.replica.is_held_back &= !(self.clearance.has_joined || may_go_alone);
         if !self.replica.is_held_back {
             let mark = self.replica.mark.epoch();
@@ -257,34 +246,24 @@ impl Peer {
             let is_out_of_reach = mark > anchor.skip_limit(&round.parent).max(round.parent.epoch);
             return (is_out_of_reach && cx.anchors.age(cx.now).is_none()).then_some(unanchored);
         }
-        // A quorum has already waited for absent voters since this peer started. Do not wait again.
-        if let Some(met) = self.anchoring.rounds.get(anchor.round).filter(|it| it.plan.seat_of(cx.me.id).is_some()) {
-            self.clearance.met_in = Some((anchor.id, met.plan.clone()));
-        }
-        let met = self.clearance.met_in.as_ref().filter(|(id, _)| *id == anchor.id);
-        let met = met.filter(|_| anchor.tier(&round.parent) >= Tier::HasHead).map(|(_, plan)| plan);
+        let was_seated = self.anchoring.rounds.get(anchor.round).is_some_and(|it| it.plan.seat_of(cx.me.id).is_some());
+        self.clearance.has_waited |= was_seated && anchor.tier(&round.parent) >= Tier::HasHead;
         let of = (round.plan.id, anchor.id);
         self.clearance.lack.take_if(|(known, _)| *known != of || !cx.anchors.warrants().is_empty());
-        let work_out = || {
-            // Guests vote too, so those who had seats may be too few to go on by themselves.
-            let needs_others = met.is_some_and(|met| !share_a_quorum(&cx.anchors, met, &round.plan));
-            self.clearance.others_lack =
-                needs_others.then(|| lack(&cx.anchors, &round.plan, &round.parent, false)).flatten();
-            (of, lack(&cx.anchors, &round.plan, &round.parent, met.is_some()))
-        };
+        let work_out = || (of, lack(&cx.anchors, &round.plan, &round.parent));
         let (_, lack) = self.clearance.lack.get_or_insert_with(work_out);
         if lack.is_none() && !cx.anchors.warrants().is_empty() {
             let will_do = cx.anchors.suffice_after_start(|voter| has_forgotten(&round.plan, voter));
             return (!will_do && !round.is_running(cx)).then(|| wait_for_quorum(&cx.anchors, &round.plan));
         }
         let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack else { return *lack };
-        let waited = cx.since(*self.clearance.quorate_since.get_or_insert(cx.now));
+        let waited = cx.since(*self.clearance.met_at.get_or_insert(cx.now));
         // The voters have not confirmed the round, for a lock perhaps. So it takes a quorum after all.
-        let is_unconfirmed = waited > GRACE + ANCHOR_EVERY && !matches!(lack, Some(Wait::Backed { .. }));
+        let is_unconfirmed = waited > START_GRACE + ANCHOR_EVERY && !matches!(lack, Some(Wait::Backed { .. }));
         lacks_quorum(&cx.anchors, &round.plan).filter(|_| is_unconfirmed).or(*lack)
     }
 
-    /// Whether it is too soon to vote. Once its own minute is over it votes, and waits for the others to.
+    /// Whether it is too soon to vote. Once its own grace is over it votes, and waits for the others to.
     pub(super) fn withholds_vote(&self) -> bool {
         if self.awaits_backed() {
             return true;
@@ -293,11 +272,9 @@ impl Peer {
         match self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| is_at_rest) {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
-            Some(Wait::NewerState { .. } | Wait::Voters { .. }) => {
-                self.clearance.quorate_since.is_none_or(|at| self.cx.since(at) < GRACE)
-            }
-            // A round that slept through a blackout is running, and still the holders have their minute to come back.
-            _ => self.is_newly_astray(),
+            Some(Wait::NewerState { .. } | Wait::Voters { .. }) => self.is_in_grace(),
+            // A round that slept through a blackout is running, and its roster may list the dead.
+            _ => self.clearance.has_joined && self.is_in_grace() && self.cx.anchors.lacks_head(self.replica.tip()),
         }
     }
 
@@ -306,40 +283,10 @@ impl Peer {
         self.round.as_ref().is_some_and(|it| log.awaits_backed(&it.plan, &it.parent))
     }
 
-    /// Whether the voters moved to a better branch while they were anchoring a head on another. No blackout has come
-    /// between and no backed epoch is at stake, so there is no holder to wait for.
-    fn has_left_the_head(&self) -> bool {
-        let log = &self.cx.anchors;
-        self.has_had_quorum && log.age(self.cx.now).is_some() && log.tier(self.replica.tip()) >= Tier::LacksHead
-    }
-
-    fn is_newly_astray(&self) -> bool {
-        // A roster lists the dead until its round ends, and a skip keeps them. So only a later round shows that nobody is
-        // away, if it follows an update or began in a view change with this life of this peer.
-        let lists_no_dead = |it: &&Round| it.parent.update.is_some() || it.plan.term > 0 && it.seat.is_some();
-        let complete = self.clearance.complete_since.zip(self.round.as_ref().filter(lists_no_dead));
-        let is_nobody_away = complete.is_some_and(|(at, round)| round.entered_at >= at + SHORT_GRACE);
-        !is_nobody_away && self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE)
-    }
-
-    /// Whether it is astray after a start, and all who might bring the head are on its branch with working disks.
-    fn is_everybody_back(&mut self) -> bool {
-        if self.replica.has_announced() {
-            return false;
-        }
-        let (last, (expected, noted)) = (self.replica.tip().plan(), &mut self.clearance.expected);
-        if noted.replace(last.id) != Some(last.id) {
-            expected.extend(last.elders().map(|info| info.contact.id.key));
-        }
-        let anchor = self.cx.anchors.newest();
-        if anchor.tier(self.replica.tip()) > Tier::LacksBacked {
-            self.clearance.was_near = Some(anchor.head);
-        }
-        let plan = self.round.as_ref().map_or(last, |round| &round.plan);
-        let mut all = expected.iter().chain(self.cx.anchors.keepers(self.replica.tip()));
-        self.clearance.astray_since.is_some()
-            && self.clearance.was_near == Some(anchor.head)
-            && !all.any(|peer| may_have_more(plan, peer))
+    /// See [`START_GRACE`].
+    fn is_in_grace(&self) -> bool {
+        let Clearance { met_at, has_waited, .. } = self.clearance;
+        !self.replica.has_announced() && !has_waited && met_at.is_none_or(|at| self.cx.since(at) < START_GRACE)
     }
 
     /// The absent peers whose return could end its wait.
@@ -367,12 +314,6 @@ impl Peer {
     }
 }
 
-/// Whether a quorum of the voters has seats in both rounds, with no restart between.
-fn share_a_quorum(log: &AnchorLog, earlier: &Plan, later: &Plan) -> bool {
-    let infos = log.voters().list().iter().filter_map(|voter| later.info_of(&voter.peer));
-    infos.filter(|info| earlier.seat_of(info.contact.id).is_some()).count() >= log.voters().quorum()
-}
-
 /// Whether a voter has lost its vote file, as far as a roster shows. `None` if it is absent or cannot vote.
 pub(super) fn has_forgotten(plan: &Plan, voter: &Voter) -> Option<bool> {
     let info = plan.info_of(&voter.peer).filter(|info| voter.is_in(plan) && !info.has_unread_disk())?;
@@ -395,9 +336,8 @@ fn wait_for_quorum(log: &AnchorLog, plan: &Plan) -> Wait {
     Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 }
 }
 
-/// What a round on `head` lacks in order to begin, if all its members have just started. It need not wait for those who
-/// are away if a quorum `has_met` on that branch since this peer started.
-fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait> {
+/// What a round on `head` lacks in order to begin, if all its members have just started.
+fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
     let (voters, anchor) = (log.voters(), log.newest());
     let remembers = |voter: &&Voter| has_forgotten_since_start(plan, voter) == Some(false);
     if let Some(wait) = lacks_quorum(log, plan)
@@ -415,7 +355,7 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
     // A disk that fails is waited for only if it may have anchored epochs.
     let is_awaited = if lacks_head { may_have_more } else { is_away };
     let mut known = head.plan().elders().map(|info| &info.contact.id.key).chain(log.keepers(head));
-    let may_come = known.any(|peer| is_awaited(plan, peer)) && !anchor.is_order() && !has_met;
+    let may_come = known.any(|peer| is_awaited(plan, peer)) && !anchor.is_order();
     if was_further && may_come {
         return Some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) });
     }

@@ -119,8 +119,7 @@ impl Round {
                     || decision::is_shut(cx, leader, plan)
                     || decision::guests_bring_quorum(cx, leader, plan)
                     || decision::needs_upkeep(cx, leader, plan, upload)
-                    || decision::needs_new_infos(cx, leader, plan, upload)
-                    || decision::must_show_all_are_back(cx, leader, plan, parent))
+                    || decision::needs_new_infos(cx, leader, plan, upload))
             {
                 return Some(Outcome::Regroup(roster(false)));
             }

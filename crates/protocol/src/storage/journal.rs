@@ -1,6 +1,5 @@
-//! A journal: a stored state, its *base*, and every update since. With it a blackout costs one epoch at most.
+//! A journal: a stored state, its *base*, and every update since. It makes a restart cheap, and is no promise.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,11 +7,10 @@ use std::time::Duration;
 use swarmstep_tensor::Stage;
 
 use super::resume::has_fresh_head;
-use super::{Checkpoints, Condition, Stored};
+use super::{Checkpoints, Condition};
 use crate::replica::{Held, is_in_reach, reach};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
-use crate::types::anchor::{AnchorId, Tier};
 use crate::types::branch::Rank;
 use crate::types::seal::Seal;
 use crate::types::time::Time;
@@ -24,11 +22,6 @@ use crate::wire::note::Note;
 const MAX_BACKLOG: usize = 3;
 /// A gap in the journal is closed no sooner than this after a write has failed or was left out.
 const MEND_AFTER: Duration = Duration::from_secs(10);
-/// The journals of so many branches that a holder has left are kept until the voters have decided against them,
-/// or its disk is full.
-const MIN_LEFT_BRANCHES: usize = 2;
-/// Up to so many are, if its user allows that and the disk has room to spare.
-const MAX_LEFT_BRANCHES: usize = 32;
 
 struct Entry {
     seal: Seal,
@@ -47,10 +40,6 @@ pub(super) struct Journal {
     end: Option<Rank>,
     /// How long the last update to be synced took.
     took: Duration,
-    /// The anchor under which the journal of a branch that this peer has left was last kept, while one is.
-    kept_under: Option<AnchorId>,
-    /// Whether the last state was stored while a file could not be opened, so that the peer chose its branch without that.
-    is_blind: bool,
 }
 
 impl Journal {
@@ -86,11 +75,7 @@ impl Journal {
 
     /// About how much room the updates take that are later than `base`.
     pub fn bytes_after(&self, cx: &Context, base: Option<Rank>) -> u64 {
-        self.bytes_of(cx, |update| Some(update) > base)
-    }
-
-    pub fn bytes_of(&self, cx: &Context, which: impl Fn(Rank) -> bool) -> u64 {
-        let chosen = self.updates.iter().filter(|(rank, entry)| which(**rank) && entry.seal.update.is_some());
+        let chosen = self.updates.iter().filter(|(rank, entry)| Some(**rank) > base && entry.seal.update.is_some());
         chosen.count() as u64 * cx.charter.bytes(Stage::Update)
     }
 
@@ -189,8 +174,8 @@ impl Checkpoints {
         Some(end.rank())
     }
 
-    /// The states from which the disk may lead beyond `floor` in `tip`'s history. What was found at the start counts too,
-    /// since epochs may have been backed on its word in an earlier life. Those before the newest that is verified do not.
+    /// The states from which the disk may lead beyond `floor` in `tip`'s history. What was found at the start counts too.
+    /// Those before the newest that is verified do not.
     pub(super) fn bases_beyond(&self, floor: Rank, tip: &Seal) -> Vec<Rank> {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
         let ours = || self.stored.iter().filter(|(_, it)| self.is_base_of(&it.seal, tip));
@@ -236,7 +221,7 @@ impl Checkpoints {
         }
     }
 
-    /// Closes a gap once the disk is idle. The next epoch would too, but none may come, and until then this one is not backed.
+    /// Closes a gap once the disk is idle. The next epoch would too, but none may come.
     pub(super) fn mend_journal(&mut self, cx: &mut Context, held: &Held) {
         let is_idle = !self.is_writing() && self.journal.backlog().next().is_none();
         if self.journal.end.is_none() && is_idle && self.disk_failed_at.is_none_or(|at| cx.since(at) >= MEND_AFTER) {
@@ -246,7 +231,7 @@ impl Checkpoints {
 
     /// Stores a state whole, unless the next checkpoint needs that room.
     pub(super) fn rebase(&mut self, cx: &mut Context, held: &Held) {
-        if self.stored.contains_key(&held.seal.rank()) || !self.would_fill_disk(cx, &held.seal, false) {
+        if self.stored.contains_key(&held.seal.rank()) || !self.would_fill_disk(cx, false) {
             self.store_base(cx, held);
         }
     }
@@ -267,117 +252,29 @@ impl Checkpoints {
         if self.journal.base.is_none_or(|base| base != rank && !self.journal.after(&seal).any(|it| it.rank() == base)) {
             return;
         }
-        self.journal.is_blind = self.checks.unlisted.is_some();
-        self.delete_replaced(cx, &seal, checkpoint, self.left_branches(cx, &seal), |_| false);
+        self.delete_replaced(cx, &seal, checkpoint);
         self.note_journaled(cx, &seal);
     }
 
-    /// Deletes the journals of left branches as soon as an anchor allows, or the disk is full.
-    pub(super) fn review_left_branches(&mut self, cx: &mut Context, tip: &Seal, is_full: bool) {
-        if self.is_reading() {
-            return;
-        }
-        self.journal.is_blind &= !has_fresh_head(cx, tip);
-        if is_full && !self.is_writing() && !self.journal.is_blind {
-            self.keep_one_journal(cx, tip);
-        }
-        if self.journal.kept_under.is_none_or(|anchor| anchor == cx.anchors.id()) || !has_fresh_head(cx, tip) {
-            return;
-        }
-        let base =
-            self.journal.base.and_then(|base| self.stored.get(&base)).filter(|it| self.is_base_of(&it.seal, tip));
-        if let Some(base) = base.filter(|base| base.condition == Condition::Verified) {
-            let (seal, checkpoint) = (base.seal.clone(), base.checkpoint);
-            // The base is mostly older than the head, and would rule nothing out.
-            self.delete_replaced(cx, &seal, checkpoint, self.left_branches(cx, tip), |_| false);
-        }
-    }
-
-    /// Gives up every branch but the best on the disk. No anchor is waited for, since the quorum may need this peer's seat.
-    fn keep_one_journal(&mut self, cx: &mut Context, tip: &Seal) {
-        let ways = || {
-            let bases = self.stored.values();
-            bases.flat_map(|base| self.journal.after(&base.seal).chain([&base.seal]).map(move |end| (base, end)))
-        };
-        let worth = |&(base, end): &(&Stored, &Seal)| (cx.anchors.merit(end), base.seal.rank());
-        let Some(best) = ways().max_by_key(worth) else { return };
-        // A journal that has fallen behind the anchors ranks no higher than a branch that they have decided against.
-        let is_beaten = cx.anchors.tier(tip) > cx.anchors.tier(best.1);
-        let ours = ways().filter(|(_, end)| is_beaten && tip.has_behind_it(end.rank()) && are_apart(end, best.1));
-        let ours = ours.max_by_key(worth);
-        let (base, end) = ours.unwrap_or(best);
-        if base.condition != Condition::Verified || !ways().any(|(_, other)| are_apart(end, other)) {
-            return;
-        }
-        let kept = Vec::from_iter(self.journal.after(&base.seal).chain([&base.seal]).map(|seal| seal.rank()));
-        let (limit, end, checkpoint) = (if ours.is_some() { tip } else { end }.clone(), end.rank(), base.checkpoint);
-        let stays = |it: Rank| kept.contains(&it) || it > end && limit.has_behind_it(it);
-        self.delete_replaced(cx, &limit, checkpoint, Vec::new(), stays);
-        if let Some(base) = self.journal.base.filter(|base| !self.stored.contains_key(base)) {
-            self.journal.on_lost(base);
-        }
-    }
-
-    /// The states and updates that lead to the ends of other branches than `ours`. Epochs may have been backed there on this
-    /// disk's word, by anchors that this peer has missed. Only a fresh anchor for `ours` and against them rules that out.
-    pub(super) fn left_branches(&self, cx: &Context, ours: &Seal) -> Vec<Rank> {
-        let bases = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_))).map(|it| &it.seal);
-        let ends = bases.flat_map(|base| self.journal.after(base).chain([base]).map(move |end| (base, end)));
-        let ways = Vec::from_iter(ends.filter(|(_, end)| are_apart(ours, end)));
-        let is_last = |end: &Seal| !ways.iter().any(|(_, it)| it.epoch > end.epoch && it.has_behind_it(end.rank()));
-        let is_ruled_out = |end: &Seal| {
-            cx.anchors.tier(end) == Tier::BelowFloor || has_fresh_head(cx, ours) && cx.anchors.lacks_head(end)
-        };
-        let mut ends =
-            Vec::from_iter(ways.iter().map(|&(_, end)| end).filter(|end| !is_ruled_out(end) && is_last(end)));
-        // A peer leaves a branch for a longer one. So the shortest are those that it was on when it last heard of a quorum.
-        ends.sort_by_key(|end| (Reverse(cx.anchors.tier(end)), end.rank()));
-        ends.dedup_by_key(|end| end.rank());
-        ends.truncate(self.left_branches_allowed(cx, ends.len()));
-        let kept = ways.iter().filter(|(_, end)| ends.iter().any(|it| it.rank() == end.rank()));
-        kept.flat_map(|&(base, end)| self.journal.between(base, end).into_iter().chain([base]))
-            .map(|seal| seal.rank())
-            .collect()
-    }
-
-    /// How many it keeps of the journals of `left` branches.
-    fn left_branches_allowed(&self, cx: &Context, left: usize) -> usize {
-        let branch_bytes = self.file_bytes(cx) + cx.charter.longest_journal() * cx.charter.bytes(Stage::Update);
-        let further =
-            (self.unused_history_bytes(cx) / branch_bytes).min((MAX_LEFT_BRANCHES - MIN_LEFT_BRANCHES) as u64);
-        let fitting = left.saturating_sub(usize::from(!self.can_spare(cx, branch_bytes)));
-        fitting.clamp(MIN_LEFT_BRANCHES, MIN_LEFT_BRANCHES + further as usize)
-    }
-
-    /// Deletes what is no better than `seal`, but for what is guarded, is on a `left` branch or `stays`.
-    fn delete_replaced(
-        &mut self,
-        cx: &mut Context,
-        seal: &Seal,
-        checkpoint: bool,
-        left: Vec<Rank>,
-        stays: impl Fn(Rank) -> bool,
-    ) {
-        self.journal.kept_under = (!left.is_empty()).then(|| cx.anchors.id());
+    /// Deletes what is no better than `seal`, but for what is guarded.
+    fn delete_replaced(&mut self, cx: &mut Context, seal: &Seal, checkpoint: bool) {
         let merit = |cx: &Context, seal: &Seal| cx.anchors.merit(seal);
         // A file that cannot be opened may join the older ones up to a head that this peer has yet to hear of.
         let unlisted = self.checks.unlisted.filter(|_| !has_fresh_head(cx, seal));
-        let is_guarded =
-            |it: &Rank| self.may_have_been_saved(*it) || Some(it.epoch) < unlisted || left.contains(it) || stays(*it);
+        let is_guarded = |it: &Rank| self.may_have_been_saved(*it) || Some(it.epoch) < unlisted;
         let guarded: Vec<Rank> = self.stored.keys().copied().filter(is_guarded).collect();
         let found = self.journal.updates.iter().filter(|(_, it)| it.was_found && unlisted.is_some());
-        let kept: Vec<Rank> = found.map(|(&rank, _)| rank).chain(left).collect();
+        let kept: Vec<Rank> = found.map(|(&rank, _)| rank).collect();
         let records = self.records.clone();
         self.delete(cx, |cx, old| {
             old.is_replaced_by_later(checkpoint, &records)
                 && !guarded.contains(&old.seal.rank())
                 && merit(cx, &old.seal) < merit(cx, seal)
         });
-        let is_kept = |update: Rank| kept.contains(&update) || stays(update);
         // Peers that are away need the last updates before a base as much as those after it.
         let serves = self.journals_for_itself(cx);
         self.journal.delete(cx, |cx, update| {
-            !is_kept(update.rank())
+            !kept.contains(&update.rank())
                 && merit(cx, update) <= merit(cx, seal)
                 && !(serves && is_in_reach(reach(cx), update, seal))
         });
@@ -402,8 +299,4 @@ impl Checkpoints {
         let end = self.journal.sound_after(base).max_by_key(|seal| cx.anchors.merit(seal)).unwrap_or(base);
         cx.note(Note::Journaled { epoch: end.epoch, seal: end.hash() });
     }
-}
-
-fn are_apart(one: &Seal, other: &Seal) -> bool {
-    !one.has_behind_it(other.rank()) && !other.has_behind_it(one.rank())
 }

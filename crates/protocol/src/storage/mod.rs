@@ -303,8 +303,7 @@ impl Checkpoints {
                 self.delete_spent_bases(cx);
             }
         }
-        self.review_left_branches(cx, replica.tip(), replica.mark.has_failed() && self.may_be_full(cx));
-        self.relieve(cx, replica.tip());
+        self.relieve(cx, replica.tip(), plan);
         self.advance_checks(cx, replica.tip());
         self.plan_resuming(cx, replica);
         if self.loading.is_none() {
@@ -364,10 +363,9 @@ impl Checkpoints {
         self.journal(cx, held, is_checkpoint, cx.charter.longest_journal(), exchange);
     }
 
-    /// A full disk would cost the journals of the branches that it has left, which may have backed epochs.
+    /// One that cannot be saved must not take the room of one that can.
     fn is_worth_its_room(&self, cx: &Context, checkpoint: &Seal) -> bool {
-        let may_fill_disk = || checkpoint.halt().is_some() || self.left_branches(cx, checkpoint).is_empty();
-        !self.would_fill_disk(cx, checkpoint, true) || has_holders(checkpoint) && may_fill_disk()
+        has_holders(checkpoint) || !self.would_fill_disk(cx, true)
     }
 
     /// Nothing is deleted while it is written, cannot be read, or is reserved.

@@ -1,13 +1,16 @@
 //! The last resort of a holder whose disk stays full while nothing is saved.
 //!
 //! Otherwise only a save lets it delete anything, and the next save may need this very disk. It never deletes a checkpoint
-//! that it has signed for, unless a later saved one has superseded that.
+//! that it has signed for, unless a later saved one has superseded that. Room that another program has taken is waited for
+//! only while the others can save meanwhile.
 
 use std::time::Duration;
 
 use super::Checkpoints;
 use crate::runtime::context::Context;
-use crate::types::branch::Rank;
+use crate::types::anchor::Voter;
+use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
+use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 
 /// Voters who had a checkpoint in common would have saved it in this time.
@@ -20,13 +23,15 @@ impl Checkpoints {
     }
 
     /// Deletes what a holder that is stuck needs least.
-    pub(super) fn relieve(&mut self, cx: &mut Context, tip: &Seal) {
+    pub(super) fn relieve(&mut self, cx: &mut Context, tip: &Seal, plan: &Plan) {
         let floor = cx.anchors.newest().floor.rank;
-        let counts = self.is_lastingly_full(cx) && (cx.anchors.age(cx.now).is_some() || self.cannot_vote);
+        let is_full = self.is_lastingly_full(cx) || self.is_full(cx) && self.holds_up_saving(cx, tip, plan);
+        let counts = is_full && (cx.anchors.age(cx.now).is_some() || self.cannot_vote);
         self.full_since = counts.then(|| self.full_since.filter(|(_, old)| *old == floor).unwrap_or((cx.now, floor)));
         if !self.is_stuck(cx) || self.is_writing() || self.is_reading() || !(self.is_in_touch || self.cannot_vote) {
             return;
         }
+        self.room.give_up_waiting();
         let (bases, due) = (self.bases_beyond(floor, tip), self.last_due.as_ref().map(|seal| seal.rank()));
         let may_go = |rank: &Rank| {
             *rank != floor && Some(*rank) != self.proposed_floor && !self.lent.contains(rank) && self.can_delete(*rank)
@@ -52,7 +57,16 @@ impl Checkpoints {
         spent.into_iter().for_each(|rank| self.journal.on_lost(rank));
     }
 
-    /// Whether another voter's disk has more of `tip`'s history, so that no epoch is backed on this one alone.
+    /// Whether there are epochs to save, and the other voters in `plan` cannot do that without this disk.
+    fn holds_up_saving(&self, cx: &Context, tip: &Seal, plan: &Plan) -> bool {
+        let voters = cx.anchors.voters();
+        let is_sound = |voter: &&Voter| plan.info_of(&voter.peer).is_some_and(|info| !info.disk_failed);
+        let others = voters.list().iter().filter(|voter| voter.peer != cx.me.id.key).filter(is_sound).count();
+        let needed = if self.cannot_vote { voters.quorum().max(HOLDERS_TO_SAVE) } else { HOLDERS_TO_SAVE };
+        voters.can_save() && others < needed && tip.epoch > cx.anchors.newest().floor.rank.epoch
+    }
+
+    /// Whether another voter's disk has more of `tip`'s history, so that this one is not the last to have any of it.
     fn is_journal_outrun(&self, cx: &Context, tip: &Seal) -> bool {
         let mut own = self.stored.keys().copied().chain(self.journal.ranks());
         own.all(|rank| rank.closed < cx.anchors.newest().synced.closed || !tip.has_behind_it(rank))

@@ -140,7 +140,7 @@ impl Checkpoints {
                 .map(|seal| seal.rank())
                 .filter(|&rank| rank != anchor.body.floor.rank),
         );
-        // Epochs may have been backed on this disk's word, even if it is no longer a holder's or is writing a newer base.
+        // This disk may be the only one to lead beyond the floor, even if it is no longer a holder's or is writing a newer base.
         let bases = self.bases_beyond(anchor.body.floor.rank, tip);
         kept.extend(&bases);
         let mut kept = BTreeSet::from_iter(kept);

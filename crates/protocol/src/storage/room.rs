@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
-use super::Checkpoints;
 use super::exports::Exports;
 use super::scrub::LIST_EVERY;
+use super::{Checkpoints, has_holders};
 use crate::runtime::context::Context;
 use crate::types::seal::Seal;
 use crate::wire::event::Space;
@@ -41,6 +41,14 @@ pub(super) struct Room {
     states_at_shortage: Option<u64>,
     /// The states that were deleted after the running listing began, and so are still in it.
     pub deleted: Vec<Hash>,
+}
+
+impl Room {
+    /// Takes the room that other programs have now for gone. If they take more, that is a new shortage.
+    pub fn give_up_waiting(&mut self) {
+        self.totals.clear();
+        (self.lasting_bytes, self.states_at_shortage) = (self.present_bytes, None);
+    }
 }
 
 impl Checkpoints {
@@ -106,9 +114,15 @@ impl Checkpoints {
         Some(self.capacity_bytes()?.saturating_sub(self.taken_bytes(cx)))
     }
 
-    /// Whether the disk has no room for a state, or does not say.
-    pub(super) fn may_be_full(&self, cx: &Context) -> bool {
-        self.checks.has_listed && self.free_bytes(cx).is_none_or(|free| free < self.file_bytes(cx))
+    /// Whether no state fits now.
+    pub(super) fn is_full(&self, cx: &Context) -> bool {
+        self.free_bytes(cx).is_some_and(|free| free < self.file_bytes(cx))
+    }
+
+    /// Whether too few peers are left to save anything, and the room that it keeps for the next checkpoint is all that it
+    /// has. It then stores no newer state until it leaves.
+    pub fn keeps_last_room(&self, cx: &Context, tip: &Seal) -> bool {
+        !has_holders(tip) && !self.is_writing() && self.would_fill_disk(cx, true)
     }
 
     /// Whether no state would fit even if the disk had all the room that it has lately had.
@@ -137,16 +151,10 @@ impl Checkpoints {
         self.free_bytes(cx).is_some_and(|free| (state_bytes..state_bytes + bytes).contains(&free))
     }
 
-    /// Whether the state of `seal` would take the room of the next, even after what it replaces has gone.
-    pub(super) fn would_fill_disk(&self, cx: &Context, seal: &Seal, checkpoint: bool) -> bool {
-        if !self.takes_last_room(cx, self.file_bytes(cx)) {
-            return false;
-        }
-        let left = self.left_branches(cx, seal);
-        let freed_bytes = self.journal.bytes_of(cx, |update| !left.contains(&update));
-        let mut others = self.stored.values().filter(|old| !left.contains(&old.seal.rank()));
-        self.takes_last_room(cx, self.file_bytes(cx).saturating_sub(freed_bytes))
-            && !others.any(|old| old.is_replaced_by_later(checkpoint, &self.records))
+    /// Whether a new state would take the room of the next, even after what it replaces has gone.
+    pub(super) fn would_fill_disk(&self, cx: &Context, checkpoint: bool) -> bool {
+        self.takes_last_room(cx, self.file_bytes(cx).saturating_sub(self.journal.bytes_after(cx, None)))
+            && !self.stored.values().any(|old| old.is_replaced_by_later(checkpoint, &self.records))
     }
 
     /// Whether the disk is so nearly full that the state should be stored whole, in place of the next update.

@@ -342,53 +342,19 @@ fn a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floo
 }
 
 #[test]
-fn a_holder_that_hears_no_anchor_keeps_the_first_two_branches_that_it_leaves_and_the_one_that_it_is_on() {
+fn a_holder_keeps_no_branch_that_it_has_left_for_a_longer_one_once_it_has_stored_that() {
     let seals = history(10);
     let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([], 0));
     // Each branch is longer than the one before.
     let ends = [1, 2, 3, 4].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
-    for (left, end) in ends.iter().enumerate() {
-        assert_eq!(checkpoints.stored.len(), left, "it has kept every branch so far");
+    for end in &ends {
         let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
         checkpoints.stored.insert(end.rank(), base);
         let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
         replica.resume(&mut cx, end.clone(), chunks(-1.0).into());
         checkpoints.rebase(&mut cx, replica.held().unwrap());
     }
-    assert_eq!(ends.map(|end| checkpoints.stored.contains_key(&end.rank())), [true, true, false, true]);
-}
-
-#[test]
-fn a_full_holder_keeps_the_branch_that_it_left_while_a_file_could_not_be_opened() {
-    let seals = history(10);
-    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([], 0));
-    let [left, longer] = [1, 2].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
-    checkpoints.checks.unlisted = Some(left.epoch);
-    for end in [&left, &longer] {
-        let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
-        checkpoints.stored.insert(end.rank(), base);
-        let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
-        replica.resume(&mut cx, end.clone(), chunks(-1.0).into());
-        checkpoints.rebase(&mut cx, replica.held().unwrap());
-    }
-    checkpoints.checks.unlisted = None;
-    checkpoints.review_left_branches(&mut cx, &longer, true);
-    assert!(checkpoints.stored.contains_key(&left.rank()));
-}
-
-#[test]
-fn a_full_holder_keeps_its_journal_of_the_anchored_branch_beside_a_longer_one_that_has_lost() {
-    let seals = history(40);
-    let (mut cx, lost) = (anchored(&[&seals[10]], 3), branches(&seals[10], 1..3).pop().unwrap());
-    for head in [&seals[35], &seals[38]] {
-        anchor(&mut cx, head, &seals[10], 3);
-    }
-    let mut checkpoints = holding([&lost], 0);
-    let base = Stored { seal: seals[12].clone(), checkpoint: false, condition: Condition::Verified };
-    checkpoints.stored.insert(seals[12].rank(), base);
-    checkpoints.journal = Journal::written(seals[13..=20].iter().cloned());
-    checkpoints.review_left_branches(&mut cx, &seals[40], true);
-    assert_eq!(checkpoints.synced(&seals[40]), Some(seals[20].rank()));
+    assert_eq!(ends.map(|end| checkpoints.stored.contains_key(&end.rank())), [false, false, false, true]);
 }
 
 #[test]
@@ -605,36 +571,12 @@ fn a_holder_that_may_keep_more_keeps_its_oldest_unsaved_checkpoint_as_it_makes_r
 }
 
 #[test]
-fn a_holder_that_may_keep_more_keeps_the_journals_of_further_branches_though_its_mark_fails() {
-    let seals = history(10);
-    let ends = [1, 2, 3, 4, 5].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
-    let ends = ends.map(|checkpoint| sealed(closing(&checkpoint, 0, &chunks(-1.0))));
-    for (free_bytes, kept) in [(u64::MAX, 5), (0, 1)] {
-        let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([], 1000));
-        for end in &ends {
-            let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
-            checkpoints.stored.insert(end.rank(), base);
-            let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
-            replica.resume(&mut cx, end.clone(), chunks(-1.0).into());
-            checkpoints.rebase(&mut cx, replica.held().unwrap());
-        }
-        checkpoints.checks.has_listed = true;
-        checkpoints.on_space(Some(Space { free_bytes, state_bytes: 1, log_bytes: 0, is_over_quota: false }));
-        checkpoints.measure_room(&cx, &ends.iter().map(|end| end.hash()).collect());
-        let replica = Replica::new(ends[4].clone(), Mark::failed());
-        checkpoints.advance(&mut cx, &replica, ends[4].plan(), None, &mut Exchange::default());
-        assert_eq!(checkpoints.stored.len(), kept);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue WRONG 107")]
-fn a_holder_keeps_thousands_of_checkpoints_if_there_is_room_for_them() {
+fn a_holder_keeps_1024_checkpoints_if_there_is_room_for_more() {
     let seals = history(10_300);
     let (floor, mut checkpoints) = (&seals[10_300], holding(seals.iter().step_by(10).skip(1), 2000));
     checkpoints.records.values_mut().for_each(|record| *record = Record::Superseded);
     checkpoints.delete_superseded(&mut anchored(&[floor], 3), floor, None, true);
-    assert_eq!(checkpoints.stored.len(), 1030, "known issue WRONG 107: it keeps 1,024 older ones at most");
+    assert_eq!(checkpoints.stored.len(), 1024);
 }
 
 #[test]
@@ -668,4 +610,24 @@ fn a_peer_that_leaves_stores_its_state_though_that_takes_the_last_room() {
     replica.resume(&mut cx, seals[15].clone(), chunks(15.0).into());
     checkpoints.store_parting(&mut cx, replica.held().unwrap());
     assert_eq!(epochs(&checkpoints), [10, 15]);
+}
+
+#[test]
+fn a_holder_that_stores_nothing_for_want_of_room_says_so_until_it_has_more() {
+    let seals = history(15);
+    let body = closing(&seals[15], 1, &chunks(16.0));
+    let of_two = sealed(Body { deciders: body.deciders[..1].into(), roster: roster(2), ..body });
+    for (tenths, tip, is_stored, says_so) in
+        [(13, &of_two, false, true), (23, &of_two, true, false), (13, &seals[15], false, false)]
+    {
+        let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([&seals[10]], 0));
+        let state_bytes = CHARTER.state_bytes();
+        let free_bytes = state_bytes * tenths / 10;
+        checkpoints.on_space(Some(Space { free_bytes, state_bytes, log_bytes: 0, is_over_quota: false }));
+        checkpoints.measure_room(&cx, &[seals[10].hash()].into());
+        let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+        replica.resume(&mut cx, tip.clone(), chunks(tip.epoch.0 as f32).into());
+        checkpoints.rebase(&mut cx, replica.held().unwrap());
+        assert_eq!((checkpoints.is_writing(), checkpoints.keeps_last_room(&cx, tip)), (is_stored, says_so));
+    }
 }

@@ -14,7 +14,7 @@ pub struct Assurance {
     /// Checkpoints go by this. The newest epochs on that branch may be known to a minority only.
     pub has_quorum: bool,
     /// The newest seal that is *backed*: the peer has a quorum, has got that far itself, and so have two anchors in a row.
-    /// A disk has all of its updates but the last.
+    /// That says nothing of disks.
     pub backed: Option<Rank>,
     /// Why it tells no epoch, if it is not just catching up.
     pub waits: Option<Wait>,

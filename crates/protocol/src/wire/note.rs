@@ -124,13 +124,12 @@ pub enum Wait {
         /// The newest of them.
         epoch: Epoch,
     },
-    /// The run had got further than the best state in reach. This lasts a minute at most.
+    /// The run had got further than the best state in reach. This lasts 20 s from when enough voters have met.
     NewerState {
         /// How far.
         epoch: Epoch,
     },
-    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts a minute
-    /// at most.
+    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts as long.
     Voters {
         /// How many are away.
         away: u32,

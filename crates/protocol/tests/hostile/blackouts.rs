@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
-use swarmstep_protocol::{Charter, Peer, Seal, Wait, Work};
+use swarmstep_protocol::{Charter, Peer, Rank, Seal, Wait, Work};
 
 use crate::forger::kind;
 use crate::histories::{Paced, descends};
@@ -16,7 +16,8 @@ use crate::{RECOVERY, letter};
 
 const SLEEPER: usize = 3;
 const HOLDER: usize = 2;
-const LATE: Duration = Duration::from_secs(50);
+/// Voters wait 20 s for a holder, which needs half of that to be heard.
+const LATE: Duration = Duration::from_secs(10);
 const NAP: Duration = Duration::from_secs(30);
 
 /// Everybody votes, and the run's start is the floor.
@@ -32,7 +33,7 @@ pub fn settled_with(seed: u64, peers: usize) -> Swarm {
     swarm
 }
 
-/// Restarts the others. They meet the sleeper late in their minute of waiting. Gives how many of the updates that
+/// Restarts the others. They meet the sleeper late in their wait. Gives how many of the updates that
 /// lead to `told` are lost.
 fn lost_in_a_blackout(mut swarm: Swarm, told: &Seal) -> usize {
     (0..SLEEPER).for_each(|index| swarm.reboot(index));
@@ -124,12 +125,6 @@ fn holders_whose_syncs_are_slow_hold_every_seal_back() {
     assert!(unsynced <= 5, "{unsynced} anchored updates are on no disk");
 }
 
-#[test]
-fn at_most_one_backed_update_is_on_no_disk_though_every_sync_is_slow() {
-    let unsynced = most_on_no_disk(|peer| peer.snapshot().is_backed());
-    assert!(unsynced <= 1, "{unsynced} backed updates are on no disk");
-}
-
 /// From now on the states and updates of these peers take so long to sync. Their marks and votes stay quick.
 fn slow_down(swarm: &mut Swarm, disks: std::ops::Range<usize>, sync_s: u64) {
     swarm.meddle = Box::new(move |at, work| {
@@ -140,16 +135,25 @@ fn slow_down(swarm: &mut Swarm, disks: std::ops::Range<usize>, sync_s: u64) {
 
 /// Runs for so long, and gives the newest seal that any peer has called backed meanwhile.
 fn newest_backed(swarm: &mut Swarm, seconds: u64) -> Seal {
+    newest(swarm, seconds, |peer| peer.snapshot().assurance.backed)
+}
+
+/// The same of what the anchors say that a disk has, but for its last update.
+fn newest_lasting(swarm: &mut Swarm, seconds: u64) -> Seal {
+    newest(swarm, seconds, |peer| Some(peer.anchors().newest().lasting.max(peer.anchors().newest().floor.rank)))
+}
+
+fn newest(swarm: &mut Swarm, seconds: u64, of: impl Fn(&Peer) -> Option<Rank>) -> Seal {
     let (end, mut newest) = (swarm.now + Duration::from_secs(seconds), None);
     while swarm.now < end {
         swarm.run(Duration::from_millis(100), |_| false, |_, _| {});
-        newest = newest.max(swarm.peers().filter_map(|peer| peer.snapshot().assurance.backed).max());
+        newest = newest.max(swarm.peers().filter_map(&of).max());
     }
     swarm.history[&newest.expect("an epoch is backed").seal].clone()
 }
 
 #[test]
-fn a_blackout_loses_one_backed_epoch_at_most_though_every_sync_is_slow() {
+fn a_blackout_loses_one_lasting_epoch_at_most_though_every_sync_is_slow() {
     let cases = [(2, 5, 8, 31), (2, 5, 15, 44), (2, 2, 40, 97), (1000, 5, 15, 83), (1000, 2, 15, 58), (6, 5, 40, 130)];
     let lost = cases.map(|(checkpoint_every, dialable, sync_s, seconds)| {
         let mut swarm = Swarm::of(seconds, Charter { checkpoint_every, ..charter() }, 5, |_| Box::new(Steady));
@@ -157,7 +161,7 @@ fn a_blackout_loses_one_backed_epoch_at_most_though_every_sync_is_slow() {
         assert!(swarm.closes(8, RECOVERY));
         let before = swarm.closed();
         slow_down(&mut swarm, 0..5, sync_s);
-        let told = newest_backed(&mut swarm, seconds);
+        let told = newest_lasting(&mut swarm, seconds);
         assert!(told.closed > before, "slow disks back nothing");
 
         slow_down(&mut swarm, 0..0, 0);
@@ -176,7 +180,7 @@ fn the_last_epoch_is_backed_once_the_disks_work_again_though_nobody_trains_on() 
         let is_write = |work: &Work| matches!(work, Work::Store { .. } | Work::StoreUpdate { .. });
         swarm.meddle = Box::new(move |_, work| is_write(work).then_some(Mishap::Gives(None)));
         assert!(swarm.closes(3, RECOVERY));
-        (0..PEERS).for_each(|index| swarm.set_trainer(index, Paced(1000 * LATE)));
+        (0..PEERS).for_each(|index| swarm.set_trainer(index, Paced(5000 * LATE)));
         swarm.run(Duration::from_secs(3), |_| false, |_, _| {});
         swarm.meddle = Box::new(|_, _| None);
         swarm.run(NAP, |_| false, |_, _| {});
@@ -192,7 +196,7 @@ fn a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_hea
         swarm.freeze(SLEEPER, 2 * NAP);
         swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
         slow_down(&mut swarm, 0..PEERS, 40);
-        let told = newest_backed(&mut swarm, NAP.as_secs());
+        let told = newest_lasting(&mut swarm, NAP.as_secs());
         assert!(told.closed > asleep_at + 3 && swarm.is_frozen(SLEEPER));
         slow_down(&mut swarm, 0..0, 0);
         (0..SLEEPER).for_each(|index| swarm.cut_power(index));
@@ -220,8 +224,8 @@ fn backing_goes_on_after_one_failed_sync_on_each_voter_among_peers_that_have_no_
 }
 
 #[test]
-fn epochs_close_and_are_backed_while_one_holders_disk_is_left_that_does_not_hang() {
-    for hung in [0..1, 0..4, 1..5] {
+fn epochs_close_and_are_backed_however_many_holders_disks_hang() {
+    for hung in [0..1, 0..4, 1..5, 0..5] {
         let mut swarm = settled_with(0, 5);
         slow_down(&mut swarm, hung.clone(), 10_000);
         assert!(swarm.closes(20, RECOVERY), "{hung:?}");
@@ -277,14 +281,12 @@ fn so_they_are_however_long_an_epoch_takes() {
 
 /// One of the others has lost its disk, and with it its vote.
 #[test]
-#[should_panic(expected = "known issue LATE 15")]
 fn so_they_are_if_the_quorum_needs_the_sleepers_vote() {
     let waited = wait_beside_a_sleeper(0, |swarm| swarm.restart(1, None));
-    assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+    assert!(waited < Duration::from_secs(60), "nobody is away, and all waited {waited:?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 15")]
 fn so_they_are_if_the_last_two_anchored_updates_are_lost() {
     let waited = wait_beside_a_sleeper(200, |swarm| {
         let head = swarm.peer(0).anchors().newest().head;
@@ -295,11 +297,11 @@ fn so_they_are_if_the_last_two_anchored_updates_are_lost() {
             swarm.disk(index).states.retain(|seal, _| !lost.contains(seal));
         }
     });
-    assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+    assert!(waited < Duration::from_secs(60), "nobody is away, and all waited {waited:?}");
 }
 
 #[test]
-fn a_voter_beside_a_sleeper_says_that_it_waits_for_a_newer_state_until_later_voters_have_had_their_minute() {
+fn a_voter_beside_a_sleeper_says_that_it_waits_for_a_newer_state_until_later_voters_have_waited_too() {
     let mut swarm = settled_with(0, 5);
     swarm.freeze(SLEEPER, NAP);
     swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
@@ -309,10 +311,10 @@ fn a_voter_beside_a_sleeper_says_that_it_waits_for_a_newer_state_until_later_vot
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
 
     swarm.freeze(HOLDER, 10 * RECOVERY);
-    [1, 4].into_iter().for_each(|index| swarm.freeze(index, 2 * LATE));
+    [1, 4].into_iter().for_each(|index| swarm.freeze(index, Duration::from_secs(100)));
     [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
     swarm.tamper = Box::new(Some);
-    swarm.run(2 * LATE + NAP, |_| false, |_, _| {});
+    swarm.run(Duration::from_secs(100) + LATE, |_| false, |_, _| {});
     let waits = [0, 1, 4].map(|index| swarm.peer(index).snapshot().assurance.waits);
     assert!(waits.iter().all(|wait| matches!(wait, Some(Wait::NewerState { .. }))), "{waits:?}");
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).snapshot().assurance.has_quorum, |_, _| {}));
@@ -338,14 +340,14 @@ fn keeps_the_head_of_a_late_holder(seed: u64, delay: impl FnOnce(&mut Swarm)) ->
 }
 
 #[test]
-fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_it_is_away() {
+fn the_only_holder_of_the_head_is_waited_for_beside_a_sleeper_if_it_is_away() {
     for seed in 0..3 {
         assert!(keeps_the_head_of_a_late_holder(seed, |swarm| swarm.freeze(HOLDER, LATE)), "seed {seed}");
     }
 }
 
 #[test]
-fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_its_disk_is_slow_to_read() {
+fn the_only_holder_of_the_head_is_waited_for_beside_a_sleeper_if_its_disk_is_slow_to_read() {
     let slow_down = |swarm: &mut Swarm| {
         let mut delay = Some(Mishap::Takes(LATE));
         swarm.meddle = Box::new(move |at, work| delay.take_if(|_| at == HOLDER && matches!(work, Work::Load(_))));
@@ -356,7 +358,7 @@ fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_its_disk_is_sl
 }
 
 #[test]
-fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_though_epochs_are_long() {
+fn the_only_holder_of_the_head_is_waited_for_beside_a_sleeper_though_epochs_are_long() {
     let delay = |swarm: &mut Swarm| {
         pace_all(swarm, 20);
         swarm.freeze(HOLDER, LATE);
@@ -368,8 +370,8 @@ fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_though_epochs_are
 
 /// It first comes back without the head's update and gets a seat. Then it is away, and comes back with it.
 #[test]
-fn the_only_holder_of_the_head_has_its_minute_though_a_long_rounds_roster_lists_it_while_it_is_away() {
-    for (seed, stays_s) in [(0, 8), (1, 14), (2, 18)] {
+fn the_only_holder_of_the_head_is_waited_for_though_a_long_rounds_roster_lists_it_while_it_is_away() {
+    for (seed, stays_s) in [(0, 5), (1, 7), (2, 9)] {
         let mut swarm = settled_with(seed, 5);
         swarm.freeze(SLEEPER, NAP);
         swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
@@ -431,12 +433,12 @@ fn keeps_the_head_of_a_holder_that_the_voters_have_forgotten(has_sleeper: bool) 
 }
 
 #[test]
-fn a_holder_without_a_vote_has_its_minute_though_the_voters_know_no_roster_that_lists_it() {
+fn a_holder_without_a_vote_is_waited_for_though_the_voters_know_no_roster_that_lists_it() {
     assert!(keeps_the_head_of_a_holder_that_the_voters_have_forgotten(false));
 }
 
 #[test]
-fn a_holder_without_a_vote_has_its_minute_beside_a_sleeper() {
+fn a_holder_without_a_vote_is_waited_for_beside_a_sleeper() {
     assert!(keeps_the_head_of_a_holder_that_the_voters_have_forgotten(true));
 }
 
@@ -476,15 +478,15 @@ fn waits_until_the_holders_are_back(seed: u64, hands_over: bool, epochs: u64, cu
 
     swarm.tamper = Box::new(Some);
     let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
-    // What the others anchored after a handover is on no disk, so that head has its minute first.
-    let limit = Duration::from_secs(if hands_over { 120 } else { 60 });
-    assert!(swarm.run(limit, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+    // Letters were lost, so every connection has closed.
+    (0..8).flat_map(|one| (0..one).map(move |other| [one, other])).for_each(|ends| swarm.reset(ends));
+    assert!(swarm.run(Duration::from_secs(60), is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
     assert!(descends(&swarm, &swarm.peer(0).snapshot().tip, &told), "seed {seed}: backed epochs are lost");
     waits
 }
 
 #[test]
-fn restarted_voters_keep_a_few_backed_epochs_if_a_holder_is_back_within_the_minute() {
+fn restarted_voters_keep_a_few_backed_epochs_if_a_holder_is_soon_back() {
     for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
         let waits = waits_until_the_holders_are_back(seed, hands_over, 10, LATE.as_secs());
         assert!(waits.iter().all(|it| matches!(it, Some(Wait::NewerState { .. }))), "seed {seed}: {waits:?}");
@@ -492,13 +494,13 @@ fn restarted_voters_keep_a_few_backed_epochs_if_a_holder_is_back_within_the_minu
 }
 
 #[test]
-fn restarted_voters_go_on_without_a_few_backed_epochs_after_a_minute() {
+fn restarted_voters_go_on_without_a_few_backed_epochs_well_within_a_minute() {
     for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
         let (mut swarm, _, cut) = restarted_without_the_holders(seed, hands_over, 10);
         let rest = Vec::from_iter((0..8).filter(|index| !cut.contains(index)));
         let is_backed = |swarm: &Swarm| rest.iter().all(|&index| swarm.peer(index).snapshot().is_backed());
         assert!(!swarm.run(LATE, is_backed, |_, _| {}), "seed {seed}: they have not waited");
-        assert!(swarm.run(Duration::from_secs(80) - LATE, is_backed, |_, _| {}), "seed {seed}: they still wait");
+        assert!(swarm.run(Duration::from_secs(40) - LATE, is_backed, |_, _| {}), "seed {seed}: they still wait");
     }
 }
 
@@ -524,8 +526,8 @@ fn voters_give_up_no_more_than_a_hundred_backed_epochs_though_everybody_is_back_
 }
 
 #[test]
-fn peers_that_lack_backed_epochs_show_that_the_voters_wait_for_those() {
-    let (mut swarm, told, cut) = restarted_without_the_holders(0, false, 10);
+fn peers_that_lack_over_a_hundred_backed_epochs_show_that_the_voters_wait_for_those() {
+    let (mut swarm, told, cut) = restarted_without_the_holders(0, false, 110);
     swarm.run(NAP, |_| false, |_, _| {});
     for (index, peer) in swarm.peers().enumerate() {
         let awaited = peer.snapshot().round.expect("each side has a round").awaits_backed;
@@ -651,17 +653,15 @@ fn a_leader_whose_disk_hangs_holds_nobody_up_for_the_last_update_once_a_sound_di
         let go_on = |swarm: &Swarm| {
             swarm.peers().skip(1).map(Peer::snapshot).all(|it| it.is_backed() && it.tip.closed > told.closed + 1)
         };
-        assert!(swarm.run(Duration::from_secs(90), go_on, |_, _| {}), "seed {seed}: they still wait");
+        assert!(swarm.run(Duration::from_secs(60), go_on, |_, _| {}), "seed {seed}: they still wait");
         let before = &swarm.history[&told.parent];
         assert!(descends(&swarm, &swarm.peer(1).snapshot().tip, before), "seed {seed}: two updates are lost");
     }
 }
 
 #[test]
-fn two_backed_updates_on_a_disk_that_hangs_are_awaited_for_a_minute_in_all_if_a_sound_dialable_peer_comes() {
+fn two_backed_updates_on_a_disk_that_hangs_hold_nobody_up_for_a_minute_if_a_sound_dialable_peer_comes() {
     let (mut swarm, told) = led_until_a_sound_peer_comes(0, 2);
-    swarm.run(LATE - NAP, |_| false, |_, _| {});
-    assert!(matches!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::NewerState { .. })));
     let go_on = |swarm: &Swarm| swarm.peers().skip(1).map(Peer::snapshot).all(|it| it.is_backed());
     assert!(swarm.run(Duration::from_secs(40), go_on, |_, _| {}), "they still wait");
     let before = &swarm.history[&swarm.history[&told.parent].parent];

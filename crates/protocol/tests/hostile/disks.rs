@@ -208,8 +208,8 @@ fn blackout_with_an_unreadable_update() -> (Swarm, Checkpoint, u64) {
 }
 
 #[test]
-fn an_update_that_cannot_be_read_for_under_a_minute_is_replayed() {
-    for seconds in [15, 50] {
+fn an_update_that_cannot_be_read_for_half_a_minute_is_replayed() {
+    for seconds in [15, 30] {
         let (mut swarm, saved, closed) = blackout_with_an_unreadable_update();
         pass(&mut swarm, Duration::from_secs(seconds));
         assert_eq!(sound_copies(&mut swarm, saved), PEERS);

@@ -1,4 +1,5 @@
-//! Epochs are backed on one holder's word. It misses the anchors that say so, and takes a longer branch that lacks them.
+//! Only one holder has synced some backed epochs. It misses the anchors that name them, and takes a longer branch that lacks
+//! them. They are computed again, and its disk does not fill up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,7 +85,7 @@ fn lost_once_all_meet(swarm: &mut Swarm, told: &Seal) -> usize {
 }
 
 #[test]
-fn a_restarted_holder_that_takes_a_longer_branch_keeps_the_epochs_that_were_backed_on_its_word() {
+fn a_restarted_holder_that_takes_a_longer_branch_costs_at_most_a_hundred_updates() {
     for (seed, restarts) in [(0, 1), (1, 1), (2, 3)] {
         let (mut swarm, told) = backed_behind_the_holders_back(seed);
         for _ in 0..restarts {
@@ -92,22 +93,12 @@ fn a_restarted_holder_that_takes_a_longer_branch_keeps_the_epochs_that_were_back
             meet_the_loner(&mut swarm, &told, 40);
         }
         let lost = lost_once_all_meet(&mut swarm, &told);
-        assert!(lost <= 1, "seed {seed}: {lost} backed epochs are lost");
+        assert!(lost <= 100, "seed {seed}: {lost} backed epochs are lost");
     }
 }
 
 #[test]
-fn so_does_one_that_is_only_cut_over_to_that_branch() {
-    for seed in 0..3 {
-        let (mut swarm, told) = backed_behind_the_holders_back(seed);
-        meet_the_loner(&mut swarm, &told, 40);
-        let lost = lost_once_all_meet(&mut swarm, &told);
-        assert!(lost <= 1, "seed {seed}: {lost} backed epochs are lost");
-    }
-}
-
-#[test]
-fn a_holder_that_leaves_branch_after_branch_keeps_few_and_only_until_a_quorum_is_back() {
+fn a_holder_that_leaves_branch_after_branch_keeps_only_the_last() {
     let (mut swarm, told) = backed_behind_the_holders_back(0);
     for _ in 0..8 {
         meet_the_loner(&mut swarm, &told, 60);
@@ -115,10 +106,9 @@ fn a_holder_that_leaves_branch_after_branch_keeps_few_and_only_until_a_quorum_is
         swarm.set_trainer(HOLDER, Paced(Duration::from_millis(600)));
         pass(&mut swarm, 60);
         let disk = swarm.disk(HOLDER);
-        assert!(disk.states.len() <= 4 && disk.updates.len() <= 3 * 18, "{} {}", disk.states.len(), disk.updates.len());
+        assert!(disk.states.len() <= 2 && disk.updates.len() <= 18, "{} {}", disk.states.len(), disk.updates.len());
     }
-    assert_eq!(swarm.disk(HOLDER).states.len(), 3, "its own branch, and two that it has left");
-    assert!(lost_once_all_meet(&mut swarm, &told) <= 1);
+    assert!(lost_once_all_meet(&mut swarm, &told) <= 100);
     pass(&mut swarm, 5);
     assert_eq!(swarm.disk(HOLDER).states.len(), 1);
 }
@@ -158,20 +148,6 @@ fn lost_once_the_disk_is_filled() -> usize {
 fn a_full_holder_that_gives_up_the_only_journal_of_backed_epochs_costs_at_most_a_hundred_updates() {
     let lost = lost_once_the_disk_is_filled();
     assert!((2..=100).contains(&lost), "{lost} backed epochs are lost");
-}
-
-#[test]
-fn a_full_holder_keeps_the_only_journal_of_backed_epochs() {
-    for room in [2, 3] {
-        let (_, lost) = lost_with_room_for(room);
-        assert!(lost <= 1, "room for {room}: {lost} backed epochs are lost");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 27")]
-fn so_does_one_whose_disk_another_program_fills() {
-    assert!(lost_once_the_disk_is_filled() <= 1, "known issue LOST 27: it keeps only the longest branch");
 }
 
 /// The voters who are `small` have room for two states. They train slowly behind a cut, and so will leave their branch.
@@ -218,11 +194,10 @@ fn so_it_is_if_one_of_three_leaves_its_branch_while_another_is_down() {
 }
 
 #[test]
-fn so_it_is_if_that_one_starts_again_on_a_disk_that_the_left_branch_fills() {
+fn so_it_is_if_that_one_starts_again_with_room_for_two_states() {
     let mut swarm = cut_off_with_small_disks(3, &[1], Some(2));
     swarm.disk(1).room = Some(100);
     pass(&mut swarm, 60);
-    assert_eq!(swarm.disk(1).states.len(), 2);
     swarm.disk(1).room = Some(2);
     swarm.reboot(1);
     assert!(is_backed_again(&mut swarm));

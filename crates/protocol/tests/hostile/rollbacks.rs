@@ -218,6 +218,23 @@ fn disks_that_are_full_after_a_rollback_make_room() {
 }
 
 #[test]
+fn so_do_disks_that_had_room_until_another_program_took_it() {
+    let swarm = &mut settled(u64::MAX);
+    (0..VOTERS).for_each(|index| swarm.disk(index).room = Some(100));
+    let (_, _, order) = drafted(swarm);
+    (0..VOTERS).for_each(|index| swarm.set_trainer(index, Paced(STALE)));
+    wait(swarm, Duration::from_secs(3));
+    give(swarm, &order);
+    wait(swarm, Duration::from_secs(10));
+    for index in 0..VOTERS {
+        swarm.disk(index).room = Some(swarm.disk(index).states.len());
+        swarm.set_trainer(index, Paced(Duration::from_millis(500)));
+    }
+    let began = swarm.now;
+    assert!(saves_after_rollback(swarm) && swarm.now - began < Duration::from_secs(120));
+}
+
+#[test]
 fn a_rollback_that_is_given_up_leaves_no_state_on_the_holders_disks() {
     let swarm = &mut settled(0);
     let (mut visitor, draft, order) = drafted(swarm);

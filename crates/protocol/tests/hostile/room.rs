@@ -125,6 +125,26 @@ fn a_shortage_of_minutes_costs_no_checkpoint_even_if_the_holder_restarts_meanwhi
     assert!(checkpoints.len() > 10 && checkpoints.iter().all(|seal| swarm.disk(1).states.contains_key(seal)));
 }
 
+/// One of three voters has a long history, and then another program takes the rest of its disk.
+#[test]
+fn a_shortage_that_stops_the_saving_is_not_waited_out_and_costs_few_checkpoints() {
+    for has_room_to_vote in [true, false] {
+        let mut swarm = Swarm::of(0, charter(), 3, |_| Box::new(Steady)).with_history(u64::MAX);
+        swarm.disk(1).room = Some(100);
+        assert!(swarm.run(RECOVERY, |swarm| saved(swarm.peer(1)) > 40, |_, _| {}));
+        let (kept, goal) = (swarm.disk(1).states.len(), swarm.closed() + 20);
+        swarm.disk(1).room = Some(kept);
+        let fill = |swarm: &mut Swarm, _: &Letter| {
+            swarm.disk(1).is_full = !has_room_to_vote && swarm.disk(1).states.len() >= kept;
+        };
+        assert!(
+            swarm.run(2 * MINUTE, |swarm| swarm.peers().all(|peer| saved(peer) > goal), fill),
+            "saving has stopped"
+        );
+        assert!(swarm.disk(1).states.len() + 4 >= kept, "{} of {kept} are left", swarm.disk(1).states.len());
+    }
+}
+
 #[test]
 fn holders_that_share_a_disk_do_not_wait_for_each_other_to_free_it() {
     for room in 20..24_usize {

@@ -48,7 +48,7 @@ fn blackout_beside_a_sleeper(swarm: &mut Swarm, before_head: u64) -> Seal {
 
 #[test]
 fn a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has_got_as_far() {
-    for (seed, before_head, unreadable_s) in [(0, 2, 20), (1, 3, 50), (2, 0, 20)] {
+    for (seed, before_head, unreadable_s) in [(0, 2, 5), (1, 3, 10), (2, 0, 5)] {
         let mut swarm = settled_with(seed, 5);
         let head = blackout_beside_a_sleeper(&mut swarm, before_head);
         swarm.tamper = Box::new(Some);
@@ -64,7 +64,7 @@ fn a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has
 /// It has no vote, and the anchors on its disk are so old that the sleeper's branch has their head.
 #[test]
 fn such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter() {
-    for (seed, unreadable_s) in [(0, 20), (1, 50), (2, 50)] {
+    for (seed, unreadable_s) in [(0, 5), (1, 10), (2, 10)] {
         let passes = Arc::new(NoVote(&[HOLDER, SLEEPER]));
         let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, 5, |_| Box::new(Steady))
             .with_passes(passes.clone());
@@ -74,7 +74,8 @@ fn such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter(
         let head = blackout_beside_a_sleeper(&mut swarm, 3);
         (swarm.disk(HOLDER).votes, swarm.disk(HOLDER).handovers) = old;
         swarm.reboot(HOLDER);
-        swarm.tamper = Box::new(|it| (OTHERS.contains(&it.from) == OTHERS.contains(&it.to)).then_some(it));
+        swarm.tamper =
+            Box::new(|it| (it.from == it.to || !OTHERS.contains(&it.from) && !OTHERS.contains(&it.to)).then_some(it));
         pass(&mut swarm, 30);
         swarm.tamper = Box::new(Some);
         pass(&mut swarm, unreadable_s);
@@ -85,12 +86,12 @@ fn such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter(
 }
 
 #[test]
-fn a_sleepers_branch_is_anchored_after_a_minute_if_the_holders_update_never_opens() {
+fn a_sleepers_branch_is_anchored_within_a_minute_if_the_holders_update_never_opens() {
     let mut swarm = settled_with(1, 5);
     blackout_beside_a_sleeper(&mut swarm, 3);
     swarm.tamper = Box::new(Some);
     let has_quorum = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
-    assert!(swarm.run(Duration::from_secs(90), has_quorum, |_, _| {}), "they still wait");
+    assert!(swarm.run(Duration::from_secs(60), has_quorum, |_, _| {}), "they still wait");
 }
 
 #[test]
@@ -167,7 +168,7 @@ fn a_holder_that_lacks_the_floor_waits_for_a_file_from_before_it() {
         swarm.disk(HOLDER).states = base;
         swarm.reboot(HOLDER);
         stores_take(&mut swarm, store_s);
-        pass(&mut swarm, 50);
+        pass(&mut swarm, 10);
         swarm.meddle = Box::new(|_, _| None);
         swarm.relist(HOLDER);
         assert!(go_on(&mut swarm), "seed {seed}");

@@ -47,7 +47,7 @@ fn lower_epoch(away: &[&str]) -> Script {
 
 fn blackout_whose_holder_stays_away() -> Script {
     let mut script = blackout(&FIVE[1..]);
-    go_on(&mut script, 115.0, "a2");
+    go_on(&mut script, 75.0, "a2");
     script
 }
 
@@ -73,11 +73,9 @@ fn an_untroubled_record_needs_no_excuse() {
 
 #[test]
 fn each_wait_with_a_cause_is_counted_once_for_each_peer() {
-    for (back, wait, excuse) in [
-        (&FIVE[3..], Wait::State, Excuse::NoState),
-        (&FIVE[2..], Wait::Quorum, Excuse::NoQuorum),
-        (&FIVE[1..], Wait::NewerState, Excuse::BlackoutsMinute),
-    ] {
+    for (back, wait, excuse) in
+        [(&FIVE[3..], Wait::State, Excuse::NoState), (&FIVE[2..], Wait::Quorum, Excuse::NoQuorum)]
+    {
         let mut script = blackout(back);
         script.all(53.0, back, Entry::Waiting { wait: Some(wait) });
         [120.0, 130.0].into_iter().for_each(|t| end(&mut script, t));
@@ -140,7 +138,11 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
     ] {
         assert_eq!((excuses(&script), excuse.known_issue()), (vec![excuse], issue));
     }
-    assert!(excuses(&blackout_whose_holder_stays_away()).contains(&Excuse::BlackoutLoss));
+}
+
+#[test]
+fn unsaved_epochs_that_only_an_absent_holder_has_are_given_up_with_no_excuse() {
+    assert_eq!(excuses(&blackout_whose_holder_stays_away()), []);
 }
 
 #[test]
@@ -148,7 +150,6 @@ fn a_record_fails_if_only_an_open_bug_excuses_it() {
     for script in [
         two_voters_gone(Exit::Quit, Exit::Kill),
         newcomer_whose_invitation_leads_nowhere(),
-        blackout_whose_holder_stays_away(),
         behind_on_a_full_disk(),
         saved_just_after_a_loss(),
     ] {

@@ -176,25 +176,23 @@ fn a_vote_file_that_is_reported_before_an_emptied_peer_is_back_does_not_bring_it
 }
 
 #[test]
-fn a_blackouts_minute_is_owed_to_a_voter_whose_key_is_gone_and_not_to_one_that_is_back_wiped() {
-    for (how, wait) in
-        [Exit::Empty, Exit::Wipe].into_iter().flat_map(|how| [(how, Wait::Voters), (how, Wait::NewerState)])
-    {
-        let mut script = blackout(FIVE);
-        restart(&mut script, 52.5, "p", how);
-        script.add(53.6, "p", Entry::VoteFile { id: 2 });
-        script.all(54.0, FIVE, Entry::Waiting { wait: Some(wait) });
-        end(&mut script, 115.0);
-        match how {
-            Exit::Empty => assert_kept(&script),
-            _ => assert_only(&script, CatchingUp, "without cause"),
+fn nobody_may_wait_out_the_minute_for_a_voter_or_a_holder_that_is_away_has_lost_its_key_or_hangs() {
+    let stall = Entry::Disturbed { deed: Deed::Stall, on: true, samples_per_s: None };
+    let troubles = [Exit::Kill, Exit::Empty, Exit::Wipe].map(|how| Entry::Offline { how });
+    for trouble in troubles.into_iter().chain([stall]) {
+        for wait in [Wait::Voters, Wait::NewerState] {
+            let mut script = blackout(FIVE);
+            script.add(52.5, "p", trouble.clone());
+            script.all(54.0, &FIVE[1..], Entry::Waiting { wait: Some(wait) });
+            end(&mut script, 115.0);
+            assert_only(&script, CatchingUp, "without cause");
         }
     }
 }
 
 #[test]
-fn a_disk_that_hangs_keeps_its_states_and_its_voter_out_of_reach_and_a_full_one_does_not() {
-    for (wait, deed) in [Wait::State, Wait::Voters].into_iter().flat_map(|it| [(it, Deed::Stall), (it, Deed::Quota)]) {
+fn a_disk_that_hangs_keeps_its_states_out_of_reach_and_a_full_one_does_not() {
+    for (wait, deed) in [(Wait::State, Deed::Stall), (Wait::State, Deed::Quota)] {
         let mut script = blackout(FIVE);
         script.all(52.5, ALL, Entry::Disturbed { deed, on: true, samples_per_s: None });
         script.all(53.0, FIVE, Entry::Waiting { wait: Some(wait) });
@@ -211,30 +209,14 @@ fn a_swarm_that_waited_for_hung_disks_has_a_minute_from_when_they_work_and_no_lo
     for (wait, deed, ends_at_s, is_allowed) in [
         (Wait::State, Deed::Stall, 174.0, true),
         (Wait::State, Deed::Stall, 176.0, false),
-        (Wait::Voters, Deed::Stall, 174.0, true),
-        (Wait::Voters, Deed::Stall, 176.0, false),
+        (Wait::Quorum, Deed::Stall, 174.0, true),
+        (Wait::Quorum, Deed::Stall, 176.0, false),
         (Wait::State, Deed::Quota, 174.0, false),
     ] {
         let mut script = blackout(FIVE);
         script.all(52.5, ALL, Entry::Disturbed { deed, on: true, samples_per_s: None });
         script.all(53.0, FIVE, Entry::Waiting { wait: Some(wait) });
         script.all(115.0, ALL, Entry::Disturbed { deed, on: false, samples_per_s: None });
-        end(&mut script, ends_at_s);
-        match is_allowed {
-            true => assert_kept(&script),
-            false => assert_only(&script, CatchingUp, "without cause"),
-        }
-    }
-}
-
-#[test]
-fn a_newer_state_may_be_waited_for_from_a_peer_whose_disk_hangs_and_not_from_one_whose_disk_is_full() {
-    for (deed, ends_at_s, is_allowed) in
-        [(Deed::Stall, 171.0, true), (Deed::Stall, 173.0, false), (Deed::Quota, 115.0, false)]
-    {
-        let mut script = blackout(FIVE);
-        script.add(52.5, "p", Entry::Disturbed { deed, on: true, samples_per_s: None });
-        script.all(53.0, FIVE, Entry::Waiting { wait: Some(Wait::NewerState) });
         end(&mut script, ends_at_s);
         match is_allowed {
             true => assert_kept(&script),
@@ -475,13 +457,15 @@ fn nor_need_it_beside_a_sleeper_that_never_had_that_update() {
 #[test]
 fn a_peer_whose_wait_an_anchor_ends_has_ten_seconds_to_answer_though_others_were_running() {
     for (answers_at_s, is_allowed) in [(122.0, true), (131.0, false)] {
-        let mut script = blackout(&FIVE[1..]);
-        script.add(52.1, "q", Entry::Journaled { epoch: 5, seal: seal("a5") });
+        let mut script = blackout(&FIVE[2..]);
+        script.add(52.1, "r", Entry::Journaled { epoch: 5, seal: seal("a5") });
         let answer = skip(&mut script, 54.0, "c7", "a5", false);
-        script.all(55.0, &FIVE[1..4], answer.clone());
-        script.add(55.0, "u", Entry::Waiting { wait: Some(Wait::NewerState) });
-        add_anchor(&mut script, 120.0, signed_by(&FIVE[1..], anchor(4, "c7", "a2", FIVE)));
-        script.lines.last_mut().unwrap().peer = Some("q".into());
+        script.all(55.0, &FIVE[2..4], answer.clone());
+        script.add(55.0, "u", Entry::Waiting { wait: Some(Wait::Quorum) });
+        for number in [4, 5] {
+            add_anchor(&mut script, 119.0 + number as f64 / 5.0, anchor(number, "c7", "a2", &FIVE[2..]));
+            script.lines.last_mut().unwrap().peer = Some("r".into());
+        }
         script.add(answers_at_s, "u", answer);
         let found = check(&script.record());
         assert_eq!(found.iter().all(|it| it.promise != CatchingUp), is_allowed, "{found:?}");
@@ -566,15 +550,13 @@ fn nor_does_an_earlier_blackout_that_lost_nothing() {
 }
 
 #[test]
-fn backed_updates_that_restarted_voters_give_up_in_no_blackout_are_excused_after_a_minute_or_if_no_disk_has_them() {
+fn backed_updates_that_restarted_voters_give_up_in_no_blackout_may_go_after_twenty_seconds_or_if_no_disk_has_them() {
     let mut harmed = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]);
     harmed.add(75.5, "p", Entry::Offline { how: Exit::Corrupt });
     let mut late = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]);
-    late.lines.iter_mut().filter(|line| line.t > 75.5).for_each(|line| line.t += 58.0);
+    late.lines.iter_mut().filter(|line| line.t > 75.5).for_each(|line| line.t += 18.0);
     for script in [harmed, late] {
-        let (violations, excused) = examine(&script.record());
-        assert_eq!(violations, []);
-        assert!(excused.iter().any(|it| it.excuse == Excuse::VotersRestarted), "{excused:?}");
+        assert_eq!(examine(&script.record()), (vec![], vec![]));
     }
 }
 
@@ -585,10 +567,10 @@ fn backed_beyond_five(updates: u64) -> (Script, f64) {
     script.close_all('a', 7..=last, FIVE);
     for epoch in 7..=last {
         add_anchor(&mut script, 10.0 * (epoch - 1) as f64 + 0.1, anchor(epoch - 3, &format!("a{epoch}"), "a2", FIVE));
+        script.add(10.0 * (epoch - 1) as f64 + 0.2, "p", Entry::Journaled { epoch, seal: seal(&format!("a{epoch}")) });
     }
     add_anchor(&mut script, t + 0.5, anchor(last - 2, &head, "a2", FIVE));
     script.add(t + 0.6, "p", Entry::ToldBacked { epoch: last, seal: seal(&head) });
-    script.add(t + 0.7, "p", Entry::Journaled { epoch: last, seal: seal(&head) });
     script.all(t + 1.0, FIVE, Entry::Offline { how: Exit::Kill });
     script.all(t + 2.0, &FIVE[1..], Entry::Online);
     script.add(t + 2.1, "q", Entry::Journaled { epoch: 6, seal: seal("a6") });
@@ -600,9 +582,9 @@ fn voters_fall_back_by_a_hundred_backed_updates_at_most() {
     for updates in [100, 101] {
         let (mut script, t) = backed_beyond_five(updates);
         script.all(t + 3.0, &FIVE[1..], Entry::Waiting { wait: Some(Wait::NewerState) });
-        let answer = skip(&mut script, t + 65.0, "c200", "a6", true);
-        add_anchor(&mut script, t + 66.0, signed_by(&FIVE[1..], anchor(updates + 5, "c200", "a2", FIVE)));
-        script.all(t + 67.0, &FIVE[1..], answer);
+        let answer = skip(&mut script, t + 25.0, "c200", "a6", true);
+        add_anchor(&mut script, t + 26.0, signed_by(&FIVE[1..], anchor(updates + 5, "c200", "a2", FIVE)));
+        script.all(t + 27.0, &FIVE[1..], answer);
         if updates == 100 { assert_kept(&script) } else { assert_only(&script, FreshAnswers, "fell back to 6") }
     }
 }
@@ -667,13 +649,13 @@ pub(super) fn go_on(script: &mut Script, t: f64, from: &str) {
 }
 
 #[test]
-fn a_blackout_may_lose_one_epoch_and_more_only_if_their_holders_stay_away_for_a_minute() {
+fn a_blackout_may_lose_one_epoch_and_more_only_if_their_holders_stay_away_for_twenty_seconds() {
     for (from, goes_on_at_s, back_at_s, is_allowed) in [
         ("a5", 60.0, 52.0, true),
         ("a4", 70.0, 52.0, false),
-        ("a2", 60.0, 100.0, false),
-        ("a2", 115.0, 100.0, false),
-        ("a2", 115.0, 110.0, true),
+        ("a2", 56.0, 60.0, false),
+        ("a2", 75.0, 60.0, false),
+        ("a2", 75.0, 70.0, true),
     ] {
         let mut script = blackout(&FIVE[1..]);
         script.add(back_at_s, "p", Entry::Online);
@@ -772,11 +754,11 @@ fn a_peer_whose_disk_is_full_has_no_branch_for_a_waiting_one_to_join() {
         script.add(50.8, "p", Entry::DiskFull { on: is_full });
         script.all(51.0, &FIVE[1..], Entry::Offline { how: Exit::Kill });
         script.add(52.0, "q", Entry::Online);
-        script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Voters) });
+        script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Unanchored) });
         end(&mut script, 113.0);
         match is_full {
             true => assert_kept(&script),
-            false => assert_only(&script, CatchingUp, "waits for voters without cause"),
+            false => assert_only(&script, CatchingUp, "waits for unanchored without cause"),
         }
     }
 }
@@ -851,11 +833,9 @@ fn a_wait_is_excused_only_if_it_is_announced_and_what_it_waits_for_is_absent() {
         (&FIVE[2..], Some(State), 113.0, false),
         (&FIVE[2..], Some(Quorum), 500.0, true),
         (&FIVE[1..], Some(Quorum), 113.0, false),
-        (&FIVE[1..], Some(NewerState), 171.0, true),
-        (&FIVE[1..], Some(NewerState), 173.0, false),
+        (&FIVE[1..], Some(NewerState), 113.0, false),
         (FIVE, Some(NewerState), 113.0, false),
-        (&FIVE[1..], Some(Voters), 171.0, true),
-        (&FIVE[1..], Some(Voters), 173.0, false),
+        (&FIVE[1..], Some(Voters), 113.0, false),
         (FIVE, Some(Voters), 113.0, false),
         (&FIVE[3..], None, 113.0, false),
     ] {
@@ -921,21 +901,6 @@ pub(super) fn ask_at_end(script: &Script, question: impl Fn(&Holdings, &[&Name])
     let mut holdings = Holdings::new(&history);
     record.iter().for_each(|line| holdings.follow(line));
     question(&holdings, &Vec::from_iter(holdings.peers.iter().filter(|(_, it)| it.is_online()).map(|(name, _)| *name)))
-}
-
-#[test]
-fn an_anchored_head_that_nobody_has_is_a_newer_state_whatever_its_epoch() {
-    for (journaled, until_s, is_allowed) in [("b6", 171.0, true), ("b6", 173.0, false), ("a6", 113.0, false)] {
-        let mut script = blackout(&FIVE[1..]);
-        script.seal_epoch(50.0, "b6", "a5", &["q"]);
-        script.add(52.1, "q", Entry::Journaled { epoch: 6, seal: seal(journaled) });
-        script.all(53.0, &FIVE[1..], Entry::Waiting { wait: Some(Wait::NewerState) });
-        end(&mut script, until_s);
-        match is_allowed {
-            true => assert_kept(&script),
-            false => assert_only(&script, CatchingUp, "waits for newer_state without cause"),
-        }
-    }
 }
 
 #[test]

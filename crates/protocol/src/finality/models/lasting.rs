@@ -1,4 +1,4 @@
-//! However far the disks lag, a blackout loses one backed update at most (promise 8b).
+//! However far the disks lag, they have had all but one of the lasting seal's updates, from which the limit on setbacks counts.
 //!
 //! The anchors and the tiers are the real ones. The holders sync when they please, and the heads are any that cuts allow.
 //! After the blackout the voters may lack the newest anchor, and a sleeper may offer any branch, as the longest.

@@ -1,18 +1,13 @@
 //! Who may have the epochs that a branch lacks, and how many of those the voters may do without.
 
-use std::time::Duration;
-
 use super::{AnchorBody, AnchorLog, Tier};
 use crate::types::ids::PeerKey;
 use crate::types::plan::Plan;
 use crate::types::roster::PeerInfo;
 use crate::types::seal::Seal;
-use crate::types::time::ms;
 
-/// How long everybody must have been in a voter's rosters for it to wait no longer. A holder needs time to be heard.
-pub(crate) const SHORT_GRACE: Duration = ms(20_000);
-/// The most backed updates that the voters give up by themselves, after a minute's wait. A run of one or two voters never
-/// saves, so without this limit one restart on old states could undo weeks of work.
+/// The most updates that the voters give up by themselves, of those that were backed and on a disk. A run of one or two
+/// voters never saves, so without this limit one restart on old states could undo weeks of work.
 pub(crate) const MAX_SETBACK: u64 = 100;
 
 /// Whether a peer is missing from a round. One that has yet to read its disk may still bring what is on it.

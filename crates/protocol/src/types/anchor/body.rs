@@ -71,7 +71,7 @@ pub struct AnchorBody {
     /// The newest seal of the head's history that a voter has said it could go on from after a blackout.
     pub synced: Rank,
     /// The backed seal, or an earlier one if the disks lag: it is at most one update beyond what the anchor before called
-    /// synced. Users are told no more than this as backed.
+    /// synced. The run is set back by no more than [`MAX_SETBACK`](super::MAX_SETBACK) from this.
     pub lasting: Rank,
     /// The holders in the head's roster that are not among its voters. An older roster may not list them.
     #[serde(deserialize_with = "bounded::list::<HOLDERS, _, _, _>")]
@@ -369,7 +369,7 @@ impl AnchorBody {
         }
     }
 
-    /// Whether a branch that ends in `seal` may lack more than one update that users have been told is backed.
+    /// Whether a branch that ends in `seal` may lack more than one update of the lasting seal's.
     pub(crate) fn lacks_lasting(&self, seal: &Seal) -> bool {
         let is_near = |it: Rank| it.closed.saturating_add(1) >= self.lasting.closed;
         let has_near = [self.lasting, self.synced].into_iter().any(|it| is_near(it) && seal.has_behind_it(it))

@@ -14,7 +14,7 @@ pub(crate) mod trail;
 pub(crate) mod voters;
 pub(crate) mod votes;
 
-pub(crate) use self::absent::{MAX_SETBACK, SHORT_GRACE, is_away, is_far_behind, may_have_more};
+pub(crate) use self::absent::{MAX_SETBACK, is_away, is_far_behind, may_have_more};
 pub use self::body::{Anchor, AnchorBody, AnchorId, Nonce, Order, PastFloor, Proof, Tier};
 pub use self::confirmation::Confirmation;
 pub(crate) use self::confirmation::{Knowledge, could_confirm};
