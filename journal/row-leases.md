@@ -31,7 +31,8 @@ They are in the seal so that a newcomer needs nothing older, and so that a rollb
 
 The figure is the share of distinct rows among the first data set's worth of counted samples.
 
-On real peers, three trainers restarted every ten epochs on 200 targets of rows: 61.3% and 69.3% in two runs before, and 99.3% in one run after.
+On real peers, three trainers restarted every ten epochs on 200 targets of rows: 61.3% and 69.3% in two runs before, and 99.3% and 99.1% after.
+A real run was also upgraded from version 3002, and later rolled back by 15 epochs. All 848 rows that its history had counted since the upgrade were distinct.
 
 In virtual time, with the real protocol, trainers differ up to tenfold and draw four batches ahead. Each forgets everything about every 15 epochs, and half of those times is away for 20 s. One seed, at staleness 1:
 

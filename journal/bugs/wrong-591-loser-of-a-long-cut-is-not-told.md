@@ -23,6 +23,7 @@ So the trail now gives only what is surely lost, and [the missing seals](../miss
 `a_parting_shows_though_the_winners_next_branch_outlasted_the_lost_one` and its neighbours, in `crates/protocol/src/tests/lineage.rs`.
 For the status, `epochs_before_a_long_gap_are_not_counted_until_its_seals_show_whether_they_were_kept`, in `crates/node/src/status/tests.rs`.
 For the batches, `so_are_those_of_a_branch_that_only_the_seals_in_a_long_gap_show_to_be_abandoned`, in `crates/protocol/src/tests/training.rs`.
+On real peers, a loser was away through 19 restarts of the others. At c82c81d5 it counted 168 samples where 40 had counted, and was told nothing. Now its count was exact, and it was told of its five epochs.
 
 ## Cost
 
