@@ -1,5 +1,7 @@
 # `step()` on a graphics card
 
+Parameters are now checksummed after every batch, in place of the comparisons here: see [minimize](minimize.md#edited-parameters).
+
 ## The problem
 
 For each batch `step()` copied every gradient to the host, and copied and hashed every parameter, frozen ones too. At 400M that is 3.2 GB over the bus, with the card idle.

@@ -32,6 +32,48 @@ A trial is the first four. There are three at the start, or one beside the refer
 The made-up weights have one mean for each vector and small matrices, and fit `bfloat16`. Tensors are known by their places, so wrappers do not matter.
 If the organiser's model had other frozen weights than the run's, the figures cannot be compared, and volunteers are warned in place of being refused.
 
+A tester who had only the guides found that resting hid too much. A volunteer whose model was in `eval()`, as `from_pretrained` leaves it, passed, and with BatchNorm its updates were 50 to 90% off. So did another dropout rate.
+Such a model is now put in training mode, and the rates are compared. Single layers in `eval()` only bring a warning if the organiser's differ: peft wraps a model that is in `eval()` in one that is not, so the organiser's may be so by accident.
+
+## Results
+
+`python/tests/test_losses.py` plays 88 loops on a real peer, and recomputes each update.
+
+| loops | within 0.02% | within the run's tolerance | refused | silently wrong |
+| --- | --- | --- | --- | --- |
+| 48 sound | 44 | 3, with a router's loss | 1, which draws noise from its own generator | 0 |
+| 40 faulty | 2, whose faults do no harm | 1, a tiny second term | 37 | 0 |
+
+The experiments were also repeated by themselves, in three starts each at batch sizes 2, 8 and 32. The 38 other sound loops that can be played so passed all 342, and 114 comparisons with a reference.
+Of the 25 such loops that the experiments should refuse, 24 were refused in every start. The other is the noisy sum, below.
+
+The reference on distilgpt2 takes 4 kB. These are a volunteer's gaps from an organiser in `float32`:
+
+| the volunteer | loss | gradient's norm | sketch | |
+| --- | --- | --- | --- | --- |
+| the same | 0.0003% | 0.0001% | 0.0001% | passes |
+| label smoothing of 0.01 | 0.02% | 1.0% | 1.0% | refused |
+| `bfloat16` autocast, or weights | 0.005% | 0.2% | 0.5 to 0.7% | passes |
+| `bfloat16` weights and smoothing of 0.1 | 0.2% | 9.9% | 9.8% | refused |
+
+So the loss alone would show neither smoothing. In a narrow type the norm may be 4% off, which lets a smoothing of 0.03 pass.
+
+## What it costs
+
+As shares of the training thread's processor time, in one run each, on one core of a machine with twice as many busy threads as cores. Later trials add a 400th of the wall time.
+
+| model and batch | a batch | checksums | the model's members and hooks | the start, with no reference |
+| --- | --- | --- | --- | --- |
+| distilgpt2, 8 rows of up to 128 tokens | 7.2 s | 0.6% | 0.01% | 25 batches |
+| distilgpt2, 8 rows of up to 32 | 2.0 s | 2.1% | 0.04% | 26 |
+| a Llama of 25,000 parameters, 8 rows of up to 24 | 18 ms | 0.9% | 1.4% | 49 |
+| a perceptron of 420 parameters, 8 rows | 3 ms | 1.2% | 3.5% | 116 |
+
+The aim was 2%. By these figures distilgpt2 meets it from about 350 tokens a batch. It is missed for toys. A checksum reads the parameters once at the memory's speed, which was 10 GB/s there.
+For the small Llama, comparing members without a walk and joining small tensors as bytes took the whole from 4.8% to 2.3%.
+
+No real card has been tried. On the stand-in, a batch waits for nothing unless the run averages buffers that change, or the peer has several ranks or devices.
+
 ## Edited parameters
 
 The old code compared parameters in full only now and then, and relied on counts of writes, samples and a patch of `.data` in between. An edit that was undone in time passed.
@@ -49,4 +91,6 @@ Small tensors are joined and compared with a copy, and large ones are summed in 
 | Trials at batches 16, 64, 256 and every 1,024th | A trial costs 6 to 13 batches, so that is over 10% of the first 256 |
 | A factor of 1.01 to measure rounding | At the largest loss scale that fits, it overflowed every time. It is 0.99 |
 | Refusing every buffer with `persistent=False` that changes | Rotary tables and masks are such caches. Only the drift tells state from a cache |
-| Hashing a stream's batch in place of its gradient, so as not to wait for a card | The node renames a stream's samples by that hash, and a sum whose weights arrive late is rebuilt under the old names, and so never counted |
+| Hashing a stream's rows in place of its gradient, so as not to wait for a card | At first no epoch closed. The node renames a stream's samples by that hash, and a sum whose weights came late was rebuilt under the old names. It now takes the new ones |
+| Sixteen seeds for the split | A noisy sum for a mean passed three starts of nine. A gap of over 25% now gets 256, and it was refused in 45 of 45, and its sound like in none |
+| Some odd rows at random in each trial | One trial could miss the short one. The shortest and the longest are in all |

@@ -267,18 +267,25 @@ def test_a_model_may_be_moved_to_the_card_after_it_has_joined(office, card, monk
     assert optimizer.epoch == 1
 
 
-def test_a_stream_that_repeats_a_batch_is_noticed_there_too(office, card):
+@pytest.mark.filterwarnings("ignore:a batch was dropped")
+def test_a_stream_waits_for_nothing_either_and_its_repeated_and_unsound_batches_cost_only_themselves(office, card):
     def loss(model, batch):
-        text, labels = (it.to(card.place, non_blocking=True) for it in batch)
-        return model(text, labels), (labels != -100).sum()
+        text, labels, factors = (it.to(card.place, non_blocking=True) for it in batch)
+        return model(text, labels) * factors.mean(), (labels != -100).sum()
 
-    office.init(Net())
-    optimizer = office.first(Net().to(card.place))
-    rows = [4 * batch + at for batch in (0, 1, 2, 0, 3) for at in range(4)]
-    batches = optimizer.minimize(loss, zip(TEXT[rows], LABELS[rows], strict=True), 4)
+    office.init(alone := Net(), SGD, codec="f32")
+    optimizer = office.first(model := Net().to(card.place))
+    rows = torch.tensor([4 * batch + at for batch in (0, 1, 9, 0, 2, 3) for at in range(4)])
+    batches = optimizer.minimize(
+        loss, zip(TEXT[rows], LABELS[rows], torch.where(rows < 16, 1, torch.nan), strict=True), 4
+    )
+    with card.forbidding_waits():
+        next(batches), next(batches), next(batches)
     list(batches)
-    assert optimizer.epoch == 1
-    assert wait_until(lambda: optimizer.status()["drop_reasons"]) == {"repeated": 1}
+    wait_until(lambda: optimizer.status()["drop_reasons"] == {"repeated": 1, "not_finite": 1})
+    alone(TEXT[:16], LABELS[:16]).backward()
+    torch.optim.SGD(alone.parameters(), lr=0.5).step()
+    torch.testing.assert_close(model.cpu().state_dict(), alone.state_dict(), atol=1e-5, rtol=0)
 
 
 @pytest.mark.parametrize("when", ["before", "halfway"])

@@ -144,3 +144,33 @@ def test_a_batch_size_that_is_set_later_stops_loops_of_another_and_lets_rows_aff
     with pytest.raises(swarmstep.LossError, match="batch_size must be 8"):
         next(amend(office, optimizer, "--batch-size", 8))
     next(optimizer.minimize(counted(contrastive), POINTS, 8))
+
+
+def norm_and_dropout(rate=0.5):
+    return mlp(nn.BatchNorm1d(32), nn.Dropout(rate))
+
+
+def test_a_model_in_eval_mode_is_trained_in_training_mode_but_for_layers_that_were_held_on_purpose(office):
+    begin(office, model := norm_and_dropout().eval(), counted(classes), POINTS)
+    optimizer, modes = office.first(model), []
+    model.register_forward_pre_hook(lambda *_: modes.append([it.training for it in model[1:3]]))
+    batches = optimizer.minimize(counted(classes), POINTS, 4)
+    model.eval()
+    next(batches)
+    assert modes[-1] == [True, True]
+    model[1].eval()
+    with pytest.warns(UserWarning, match="norm layers are out of training mode here and not for the organiser"):
+        batches = optimizer.minimize(counted(classes), POINTS, 4)
+    model.eval()
+    next(batches)
+    assert modes[-1] == [False, True]
+
+
+def test_the_loss_may_set_the_mode_itself_and_another_dropout_rate_is_refused(office):
+    loss = counted(lambda model, batch: classes(model.train(), batch))
+    begin(office, norm_and_dropout(), loss, POINTS)
+    optimizer = office.first(model := norm_and_dropout())
+    next(optimizer.minimize(loss, POINTS, 4))
+    model[2].p = 0.1
+    with pytest.raises(swarmstep.LossError, match=r"dropout rates are \[0\.1\], and must be \[0\.5\]"):
+        optimizer.minimize(loss, POINTS, 2)

@@ -178,6 +178,7 @@ impl HeldSum {
         self.batches.retain(|batch| outcomes.contains_key(&batch.serial));
         for batch in &mut self.batches {
             (batch.computed.loss, batch.computed.weight) = outcomes[&batch.serial];
+            batch.computed.take_ids_from(announced);
         }
         let empty = Contribution { spans: Vec::new(), loss: None, weight: None, ..announced.clone() };
         let mut by_state = self.batches.chunk_by(|one, other| one.state == other.state);

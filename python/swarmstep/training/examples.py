@@ -7,9 +7,12 @@ from typing import Any
 import numpy as np
 import torch
 
+from .. import _core
 from .probe import Probe, chance
 
 MOST_ODD_ROWS = 6
+FEWEST_HASHED, MOST_HASHED = 16, 4096
+"""Fewer values may repeat by chance. Of a longer tensor only about so many are read."""
 
 
 def fetch(data: Any, numbers: Sequence[int]) -> list[Any]:
@@ -57,6 +60,16 @@ class Examples:
 def sizes(batch: object) -> list[int]:
     """The lengths of all its tensors' axes."""
     return [size for it in _arrays(batch) for size in it.shape]
+
+
+def hash_of(batch: object) -> int | None:
+    """Of its tensors on the host, if they have enough values to tell it from another batch."""
+    flats = [it.detach().reshape(-1) for it in map(torch.as_tensor, _arrays(batch)) if it.is_cpu and not it.is_sparse]
+    if sum(map(len, flats)) < FEWEST_HASHED or any(it.is_complex() for it in flats):
+        return None
+    # Integers beyond 2^24 differ only as doubles.
+    values = torch.cat([it[:: len(it) // MOST_HASHED | 1].double() for it in flats])
+    return _core.fingerprint(np.from_dlpack(values).view(np.float32))
 
 
 def _paddings(batch: object) -> Iterator[int]:

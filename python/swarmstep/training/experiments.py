@@ -26,6 +26,7 @@ GRADIENT_PER_VALUE = 50
 """A wrong count moved distilgpt2's gradient about so much further than its loss."""
 SEEDS = 16
 """Noise that follows a batch's shape is averaged over so many."""
+WIDE_GAP = 0.25
 MOST_VOID, TRIES_WITH_ODD_ROWS = 200, 4
 SMALL_BATCH = 8
 """One odd row stands out in a batch of this size."""
@@ -97,7 +98,7 @@ class Experiments:
     def _trial(self, size: int) -> None:
         self._until_shown(size, self._scale_and_swap, self._scale_and_swap)
         if not self.terms.batch_size:
-            self._until_shown(size, partial(self._split, (1,)), partial(self._split, (1, SEEDS)))
+            self._until_shown(size, partial(self._split, (1,)), partial(self._split, (1, SEEDS, 16 * SEEDS)))
 
     def _until_shown(self, size: int, experiment: Experiment, again: Experiment) -> None:
         """Rows must fail twice, the second time with another seed and with some layers at rest."""
@@ -179,9 +180,15 @@ class Experiments:
         tolerance = max(VALUE_TOLERANCE, self.terms.tolerance) * self.leniency
         for seeds in counts_of_seeds:
             one, other = self._sums([whole], seeds), self._sums(parts, seeds)
-            gaps = abs(one.mean(0) - other.mean(0)) - 5 * np.sqrt((one.var(0) + other.var(0)) / seeds)
-            if not (off := [at for at in (0, 1) if gaps[at] > tolerance * other[:, 2 * at].mean()]):
+            gaps, units = abs(one.mean(0) - other.mean(0))[:2], other.mean(0)[::2]
+            off = np.flatnonzero(gaps - 5 * np.sqrt((one.var(0) + other.var(0)) / seeds)[:2] > tolerance * units)
+            if len(off) and seeds > 1:
+                break
+            # Much noise can hide even a sum, so a wide gap gets more seeds.
+            if not len(off) and (gaps <= WIDE_GAP * units).all():
                 return
+        if not len(off):
+            return
         name, ours, theirs = ("count", "summed loss")[off[0]], one[:, off[0]].mean(), other[:, off[0]].mean()
         raise LossError(f"a batch's {name} is {ours:.4g}, against {theirs:.4g} for its parts: {_ADVICE}")
 

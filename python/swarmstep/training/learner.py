@@ -17,7 +17,7 @@ from . import reference
 from .experiments import Experiments
 from .feeds import DataSet, Loading, Stream, check_loading, is_data_set
 from .feeds import Drawn as Drawn
-from .objective import Loss, Objective, is_experimenting
+from .objective import Loss, Objective
 from .probe import Collate, Probe
 
 if TYPE_CHECKING:
@@ -89,10 +89,6 @@ class Learner:
                 # The swarm may have moved on meanwhile.
                 optimizer.restore()
 
-    @property
-    def is_experimenting(self) -> bool:
-        return is_experimenting()
-
     def train(self) -> Iterator[Tensor | None]:
         with closing(self.batches()) as batches:
             for drawn in batches:
@@ -128,7 +124,7 @@ class Learner:
                 if self._experiments:
                     self._check_again()
                 mean = objective.backward(drawn.batch if self._has_the_runs_size(drawn) else None)
-                objective.adapt_scale(optimizer._finish(drawn.ids, mean, objective.scale))
+                objective.adapt_scale(optimizer._finish(drawn, mean, objective.scale))
             finally:
                 objective.clear()
             optimizer._go_on()

@@ -39,6 +39,7 @@ class Objective:
             raise ValueError(f"loss_scale must be at least 1, as 65536 is for float16, and cannot be {loss_scale}")
         self.model, self._loss, self._takes_epoch = model, loss, _takes_epoch(loss)
         self.parameters = dict(model.named_parameters())
+        self._held_in_eval = held_in_eval(model)
         self.epoch = 0
         self.scale = self._largest_scale = float(loss_scale)
         """What the gradients that `backward` leaves have been multiplied by."""
@@ -49,6 +50,11 @@ class Objective:
         self.clear()
         if batch is None:
             return None
+        if not self.model.training:
+            # As `from_pretrained` or an evaluation has left it.
+            self.model.train()
+            for it in self._held_in_eval:
+                it.training = False
         # An evaluation inside the same autocast region would have left casts that no gradient flows through.
         torch.clear_autocast_cache()
         with torch.enable_grad():
@@ -78,6 +84,11 @@ class Objective:
         if has_overflowed or self._batches_at_scale == BATCHES_BEFORE_GROWTH:
             self.scale = max(self.scale / 2, 1.0) if has_overflowed else min(2 * self.scale, self._largest_scale)
             self._batches_at_scale = 0
+
+
+def held_in_eval(model: nn.Module) -> list[nn.Module]:
+    """The layers that are out of training mode on purpose, as the whole model is not."""
+    return [it for it in model.modules() if model.training and not it.training]
 
 
 def _takes_epoch(loss: Loss) -> bool:

@@ -16,8 +16,9 @@ from ..errors import LossError, ModelMismatchError
 from ..model.local_model import LocalModel
 from ..peer.member import Invitation, Member, Settings, count_samples
 from ..peer.records import Batch, Run
+from .examples import hash_of
 from .experiments import Terms
-from .feeds import Loading
+from .feeds import Drawn, Loading
 from .learner import Learner, Passed
 from .objective import Loss, Mean, checked_count
 from .probe import Collate
@@ -83,6 +84,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         `mask.sum()`. It returns `None` to leave the batch out. If it has a parameter `epoch`, it is given that too.
         It is also called for checks, here and now and then, which raise `LossError` unless batches' gradients add up to
         one large batch's. So it must keep no state, and should log nothing. The count and the loss may stay on a card.
+        A model that is wholly in `eval()` mode is put in training mode first. Single layers are left in theirs.
 
         `data` is a data set with a length, the same on every peer, of which the swarm gives this peer rows that no
         other is using. They are compared with the run's. For a `Dataset` of your own, `rows` is the plain data that it
@@ -223,11 +225,13 @@ class Optimizer(Member, torch.optim.Optimizer):
             _tell_of_edit()
         self.restore()
 
-    def _finish(self, ids: Batch | int, mean: Mean | None, scale: float) -> bool:
+    def _finish(self, drawn: Drawn, mean: Mean | None, scale: float) -> bool:
         """Ends the turn with the gradient that is in the model, over `scale`. Gives whether that scale is too large."""
-        used = ids if isinstance(ids, int) else [ids]
-        # A stream's sample ids follow from a hash of its gradient.
-        card = self._card_to_run_ahead_of(needs_results=isinstance(ids, int))
+        used = drawn.ids if isinstance(drawn.ids, int) else [drawn.ids]
+        # A stream's sample ids follow from a hash, and the gradient's would have to be waited for.
+        is_stream, is_on_card = isinstance(used, int), self._local.devices[0].is_asynchronous
+        fingerprint = hash_of(drawn.batch) if is_stream and is_on_card else None
+        card = self._card_to_run_ahead_of(needs_results=is_stream and fingerprint is None)
         self._local.check(card)
         is_edited = self._is_known_edited or self._local.finds_edits(card)
         if is_edited is True:
@@ -240,7 +244,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             loss, count = number(mean.loss, card), number(mean.count, card)
             count = count if isinstance(count, torch.Tensor) else checked_count(count or 0.0)
             flag = is_edited if isinstance(is_edited, torch.Tensor) else None
-            gradient = Gradient(self._local.gradient(), 1 / scale, loss, count, flag)
+            gradient = Gradient(self._local.gradient(), 1 / scale, loss, count, flag, fingerprint=fingerprint)
             self._hand_in_batch(used, gradient, card is None)
         has_overflowed, self._has_overflowed = self._has_overflowed, False
         return has_overflowed

@@ -173,7 +173,11 @@ def in_mode(modules: Iterable[nn.Module], is_training: bool) -> Iterator[None]:
 def at_rest(model: nn.Module) -> Iterator[None]:
     """With no dropout, whose noise may follow the batch's shape, and no BatchNorm, which is by batch as under DDP."""
     layers = [it for it in model.modules() if any(_RESTING_LAYERS.search(kind.__name__) for kind in type(it).__mro__)]
-    with in_mode((it for it in layers if it is not model), False), eager():
+    with in_mode(layers, False), eager(), ExitStack() as stack:
+        # The loss function may call `model.train()`.
+        for layer in (it for it in layers if "train" not in vars(it)):
+            vars(layer)["train"] = lambda mode=True, layer=layer: layer
+            stack.callback(vars(layer).pop, "train")
         yield
 
 

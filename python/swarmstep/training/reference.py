@@ -14,6 +14,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.modules.dropout import _DropoutNd
 from torch.utils.data import default_collate
 
 from ..errors import LossError
@@ -21,7 +22,7 @@ from ..model.inventory import Slot, slots_of
 from .examples import Examples, fetch
 from .experiments import SMALL_BATCH, Experiments, distance
 from .experiments import Terms as Terms
-from .objective import Loss, Objective
+from .objective import Loss, Objective, held_in_eval
 from .probe import Collate, Probe, Void, at_rest, chance, in_mode, new_seed, signs
 
 TRIALS = 16
@@ -59,6 +60,9 @@ class Reference(TypedDict):
     variances: list[list[float]] | None
     """Of `_FIGURES` from seed to seed, if the loss has noise."""
     is_rounded: bool
+    dropouts: list[float]
+    held_in_eval: list[str]
+    """The kinds of layer that were out of training mode. The figures do not show this or the last."""
 
 
 def describe(
@@ -69,9 +73,11 @@ def describe(
     slots, examples, size = _slots(model), Examples(data), terms.batch_size or 2
     small = [it for it in slots if not it.tensor.requires_grad and it.tensor.numel() <= MOST_CODEBOOK_VALUES]
     moving = [it for it in slots if it.kind == "buffer" or it in small]
-    with in_mode(model.modules(), True), Probe(Objective(model, loss, loss_scale), collate, moving) as probe:
+    objective, held = Objective(model, loss, loss_scale), held_in_eval(model)
+    with in_mode(model.modules(), True), in_mode(held, False), Probe(objective, collate, moving) as probe:
         examples.find_odd(probe, SCANNED_ROWS, SCAN_S)
         moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
+        dropouts, kinds_held = _dropouts(model), _kinds_held(model)
         if not terms.allows_anything:
             Experiments(probe, examples, terms).run(terms.batch_size or SMALL_BATCH, TRIALS)
     numbers = [chance.choices(range(len(data)), k=size) for _ in range(BATCHES)]
@@ -79,7 +85,7 @@ def describe(
         batch[-1] = odd
     weights = [(at, *_spread_of(it.tensor)) for at, it in enumerate(slots) if it in moved or _may_move(it)]
     trained = [at for at, it in enumerate(slots) if it.tensor.requires_grad]
-    with _made_up(model, slots, weights, trained), Probe(probe.objective, collate, moving) as probe:
+    with _made_up(model, slots, weights, trained), Probe(objective, collate, moving) as probe:
         found = _measure(probe, data, numbers, SEEDS_TO_SEE_NOISE)
         numbers = [it for it, figures in zip(numbers, found, strict=True) if len(figures) > 1]
         if not numbers:
@@ -101,6 +107,8 @@ def describe(
         figures=[_short(it.mean(0)[: 3 if has_noise else None]) for it in found],
         variances=[_short(it[:, :3].var(0)) for it in found] if has_noise else None,
         is_rounded=is_rounded,
+        dropouts=dropouts,
+        held_in_eval=kinds_held,
     )
 
 
@@ -111,6 +119,17 @@ def compare(
     slots, made_up = _slots(objective.model), {at for at, _, _ in theirs["weights"]}
     if _layout(slots) != theirs["layout"]:
         return _cannot_compare("this model lists its tensors otherwise")
+    if (dropouts := _dropouts(objective.model)) != theirs["dropouts"]:
+        raise LossError(
+            f"this is not the organiser's loss: the model's dropout rates are {dropouts}, and must be "
+            f"{theirs['dropouts']}. Build it with the organiser's config"
+        )
+    if kinds := sorted(set(_kinds_held(objective.model)) ^ set(theirs["held_in_eval"])):
+        where = (
+            "for the organiser and not here" if kinds[0] in theirs["held_in_eval"] else "here and not for the organiser"
+        )
+        advice = "peers must agree on that, so set the layers' modes in the loss function"
+        warnings.warn(f"{kinds[0]} layers are out of training mode {where}: {advice}", stacklevel=6)
     epoch, objective.epoch = objective.epoch, 0
     try:
         with (
@@ -215,6 +234,16 @@ def _slots(model: nn.Module) -> list[Slot]:
     """Its parameters and persistent buffers, each once."""
     every = [it for module in model.modules() for it in slots_of(module) if it.kind != "unsaved buffer"]
     return list({id(it.tensor): it for it in every}.values())
+
+
+def _dropouts(model: nn.Module) -> list[float]:
+    return sorted({it.p for it in model.modules() if isinstance(it, _DropoutNd) and it.p})
+
+
+def _kinds_held(model: nn.Module) -> list[str]:
+    layers = [it for it in model.modules() if not it.training]
+    kinds = ["norm" for it in layers if isinstance(it, _NormBase) and it.track_running_stats]
+    return sorted({*kinds, *("dropout" for it in layers if isinstance(it, _DropoutNd) and it.p)})
 
 
 def _layout(slots: Sequence[Slot]) -> str:

@@ -37,6 +37,8 @@ class Gradient(NamedTuple):
     is_edited: Tensor | None = None
     """Whether it was computed on other parameters than the run's, if only the device knows that yet."""
     buffer_growth: float = 1.0
+    fingerprint: int | None = None
+    """Of a stream's batch. Without it the gradient is hashed."""
 
 
 NO_GRADIENT = Gradient()
@@ -53,8 +55,7 @@ class Verdict:
     """Whether a gradient is sound."""
 
     def __init__(self, gradient: Gradient, samples: int, limit: float, is_hashed: bool) -> None:
-        parts, scale, loss, weight, is_edited, _ = gradient
-        self.fingerprint: int | None = None
+        parts, scale, loss, weight, is_edited, _, self.fingerprint = gradient
         self._is_scaled = scale < 1
         self.so_far = Outcome(known(loss), known(weight))
         """What the host knows without the device."""
@@ -64,7 +65,7 @@ class Verdict:
         self._reading: devices.Reading | None = None
         if not self.parts:
             return
-        surveys = [device.survey(group, is_hashed) for device, group in self.parts.items()]
+        surveys = [device.survey(group, is_hashed and self.fingerprint is None) for device, group in self.parts.items()]
         if hashes := [it for _, it in surveys if it is not None]:
             self.fingerprint = sum(hashes) % 2**64
         device, peak = next(iter(self.parts)), surveys[0][0]

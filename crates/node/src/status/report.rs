@@ -373,7 +373,7 @@ impl fmt::Display for Warning {
             ),
             Self::SameBatches => f.write_str(
                 "another peer computed identical gradients, so both train on the same rows, and only one's work \
-                 counts: draw rows with sampler() or draw(), or give each peer a seed of its own (its attribute seed)",
+                 counts: draw rows with minimize() or draw(), or give each peer a seed of its own (its attribute seed)",
             ),
             Self::Standstill { lacks_trainers: true } => f.write_str(
                 "no epoch has closed for over a minute, as no trainer is handing in sound batches: the run goes on when \

@@ -1,12 +1,12 @@
 //! Sample ids for a trainer that only says how many samples a batch had. See journal/same-batches.md.
 //!
-//! Such a batch gets ids that follow from a hash of its gradient. Two peers that compute the same batch then offer the
+//! Such a batch gets ids that follow from a hash of its gradient or its rows. Two peers that compute the same batch then offer the
 //! same ids, and the rule that no sample counts twice (promise 2) leaves one of them out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::types::contribution::Contribution;
+use crate::types::contribution::{Computed, Contribution};
 use crate::types::ids::{Epoch, PeerKey, Samples};
 
 /// Where such ids begin: above those that a peer counts up, and with all of a batch below 2^53.
@@ -32,6 +32,21 @@ pub(crate) enum Ids {
     Replaced(Range<u64>),
     /// This peer has had it before under the same tag, so it is left out.
     Repeated,
+}
+
+fn ids_of(fingerprint: u64, samples: u64) -> Range<u64> {
+    let first = FIRST_IDS.start + fingerprint % (FIRST_IDS.end - FIRST_IDS.start);
+    first..first + samples
+}
+
+impl Computed {
+    /// Takes the ids that follow from its fingerprint, if those are what `contribution` has it under.
+    pub fn take_ids_from(&mut self, contribution: &Contribution) {
+        let Some(ids) = self.fingerprint.map(|fingerprint| ids_of(fingerprint, self.samples().0)) else { return };
+        if contribution.spans.iter().any(|span| span.samples.contains(&ids.start)) {
+            self.ids = vec![ids];
+        }
+    }
 }
 
 /// What a peer knows of its own trainer's fingerprints.
@@ -77,9 +92,8 @@ impl Fingerprints {
         // The fingerprint decides, and each stride divides the next, so peers pick the same batches wherever they began.
         let stride = if batches < FIRST_BATCHES { 1 } else { (1 << batches.ilog2()) / BATCHES_PER_DOUBLING };
         let stride = stride.max((self.target.0 / u64::from(samples) / BATCHES_PER_EPOCH).next_power_of_two());
-        let first = FIRST_IDS.start + fingerprint % (FIRST_IDS.end - FIRST_IDS.start);
         match fingerprint.is_multiple_of(stride) && spans + SPARE_SPANS < MAX_SPANS {
-            true => Ids::Replaced(first..first + u64::from(samples)),
+            true => Ids::Replaced(ids_of(fingerprint, samples.into())),
             false => Ids::Kept,
         }
     }
