@@ -35,6 +35,9 @@ If the organiser's model had other frozen weights than the run's, the figures ca
 A tester who had only the guides found that resting hid too much. A volunteer whose model was in `eval()`, as `from_pretrained` leaves it, passed, and with BatchNorm its updates were 50 to 90% off. So did another dropout rate.
 Such a model is now put in training mode, and the rates are compared. Single layers in `eval()` only bring a warning if the organiser's differ: peft wraps a model that is in `eval()` in one that is not, so the organiser's may be so by accident.
 
+That tester also found that a diffusion loss which predicts the clean sample passed for one that predicts the noise, in ten starts of ten: their means are alike.
+Such a loss is now also run with its noise drawn on the processor in `float32`, from fixed seeds. If the generators end as the organiser's did, the draws were the same, and the median batch must agree within 2%.
+
 ## Results
 
 `python/tests/test_losses.py` plays 88 loops on a real peer, and recomputes each update.

@@ -93,12 +93,39 @@ def test_a_later_volunteer_may_wrap_the_model_and_compute_in_bfloat16_but_not_sm
             optimizer.minimize(lambda it, batch, loss=smoothed(share): loss(it["inner"], batch), TEXTS, 4, collate=pad)  # noqa: B008
 
 
-def test_a_loss_with_noise_is_compared_by_its_means(office):
+def test_a_loss_whose_noise_is_drawn_otherwise_is_compared_by_its_means(office):
     begin(office, model := mlp(), counted(diffusion), POINTS)
     optimizer = office.first(model)
-    optimizer.minimize(counted(diffusion), POINTS, 4)
+    optimizer.minimize(counted(lambda *given: 0 * torch.rand(()) + diffusion(*given)), POINTS, 4)
     with pytest.raises(swarmstep.LossError, match=NOT_THEIRS):
-        optimizer.minimize(counted(lambda *given: diffusion(*given) / 4), POINTS, 4)
+        optimizer.minimize(counted(lambda *given: 0 * torch.rand(()) + diffusion(*given) / 4), POINTS, 4)
+
+
+def denoising(target, factor=1.0):
+    def loss(model, batch):
+        clean = batch[0].to(model[0].weight)
+        noise, level = torch.randn_like(clean), torch.empty(len(clean), 1, dtype=clean.dtype).uniform_()
+        guess = model(clean * (1 - level) + noise * level).float()
+        return factor * (guess - target(clean, noise)[:, :4]).square().mean(), len(clean)
+
+    return loss
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_one_that_draws_alike_is_compared_on_the_same_noise_in_any_type(office, dtype):
+    begin(office, mlp(), denoising(lambda _, noise: noise), POINTS)
+    optimizer = office.first(mlp().to(dtype))
+    optimizer.minimize(denoising(lambda _, noise: noise), POINTS, 4)
+    for other in (denoising(lambda clean, _: clean), denoising(lambda _, noise: noise, 1.1)):
+        with pytest.raises(swarmstep.LossError, match="with the same noise"):
+            optimizer.minimize(other, POINTS, 4)
+
+
+def test_a_loss_that_needs_one_batch_size_is_told_of_the_key_beside_its_own_error(office):
+    office.init(model := mlp(), rows=ROWS)
+    with pytest.raises(RuntimeError, match="invalid for input") as raised:
+        office.first(model).minimize(lambda model, batch: (model(batch[0].view(8, 8)).mean(), 8), POINTS, 8)
+    assert "must set `batch_size`" in raised.value.__notes__[0]
 
 
 @pytest.mark.filterwarnings("ignore:.*frozen in the run")

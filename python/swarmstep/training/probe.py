@@ -73,15 +73,15 @@ class Probe:
 
     def value(self, rows: Sequence[Any], seed: int) -> Reading:
         """With no gradient."""
-        with self._batch(seed):
-            return self._read(self.objective.forward(self.collate(rows)))
+        with self.batch(seed):
+            return self.read(self.objective.forward(self.collate(rows)))
 
     def gradient(self, rows: Sequence[Any], seed: int, factor: float = 1.0) -> Reading:
         """The backward pass runs on `factor` times the loss, and its result is divided by that."""
         objective = self.objective
         while True:
-            with self._batch(seed):
-                reading = self._read(objective.backward(self.collate(rows), factor))
+            with self.batch(seed):
+                reading = self.read(objective.backward(self.collate(rows), factor))
                 if not reading.count:
                     raise Void
                 folded, norm = _folded(objective.parameters, 1 / (factor * objective.scale))
@@ -93,11 +93,11 @@ class Probe:
 
     def find_moved(self, rows: Sequence[Any]) -> list[Slot]:
         """The moving tensors that this batch changes."""
-        with self._batch(0):
+        with self.batch(0):
             self.objective.backward(self.collate(rows))
             return [slot for slot, _, before in self._kept if not _are_equal(slot.table[slot.key], before)]
 
-    def _read(self, mean: Mean | None) -> Reading:
+    def read(self, mean: Mean | None) -> Reading:
         if mean is None:
             raise Void
         self.rounding, count = torch.finfo(mean.loss.dtype).eps, checked_count(mean.count)
@@ -106,7 +106,8 @@ class Probe:
         return Reading(loss, count, {})
 
     @contextmanager
-    def _batch(self, seed: int) -> Iterator[None]:
+    def batch(self, seed: int) -> Iterator[None]:
+        """A context for one call of the loss function."""
         calls = _collective_calls()
         try:
             with self.seeded(seed):
@@ -129,6 +130,9 @@ class Probe:
                 "the loss function talks to other ranks, as all_reduce, SyncBatchNorm and DistributedDataParallel do: "
                 "call the model that it is given, and return this rank's own mean and count. The swarm adds them up"
             )
+
+    def cards_generators(self) -> list[list[int]]:
+        return [torch.get_device_module(it).get_rng_state(it).tolist() for it in self._cards]
 
     @contextmanager
     def seeded(self, seed: int) -> Iterator[None]:

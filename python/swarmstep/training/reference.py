@@ -19,6 +19,7 @@ from torch.utils.data import default_collate
 
 from ..errors import LossError
 from ..model.inventory import Slot, slots_of
+from . import same_noise
 from .examples import Examples, fetch
 from .experiments import SMALL_BATCH, Experiments, distance
 from .experiments import Terms as Terms
@@ -30,6 +31,7 @@ SCANNED_ROWS, SCAN_S = 1 << 16, 20.0
 BATCHES = 6
 ORGANISERS_SEEDS, VOLUNTEERS_SEEDS, SEEDS_TO_SEE_NOISE = 48, 16, 8
 SKETCH_SUMS = 32
+FEWEST_SAMPLES = 4
 MOST_CODEBOOK_VALUES = 1 << 22
 """The organiser has yet to list the frozen parameters that batches change. A larger one is taken to stay as it is."""
 LEAST_NOISE = 1e-4
@@ -59,6 +61,8 @@ class Reference(TypedDict):
     """For each batch, the means of `_FIGURES` over the seeds, and then of the gradient's sketch."""
     variances: list[list[float]] | None
     """Of `_FIGURES` from seed to seed, if the loss has noise."""
+    samples: list[same_noise.Sample | None]
+    """For each batch, with noise that is the same on every machine, if the loss has any."""
     is_rounded: bool
     dropouts: list[float]
     held_in_eval: list[str]
@@ -96,6 +100,7 @@ def describe(
         found = [it for it in found if len(it) > 1]
         if has_noise := any((it[:, :3].std(0) > LEAST_NOISE * abs(it[:, :3]).mean(0)).any() for it in found):
             found = _measure(probe, data, numbers, ORGANISERS_SEEDS)
+        samples = _samples(probe, data, numbers) if has_noise else []
         is_rounded = _is_rounded(probe, data, numbers)
     return Reference(
         layout=_layout(slots),
@@ -106,6 +111,7 @@ def describe(
         batches=numbers,
         figures=[_short(it.mean(0)[: 3 if has_noise else None]) for it in found],
         variances=[_short(it[:, :3].var(0)) for it in found] if has_noise else None,
+        samples=samples,
         is_rounded=is_rounded,
         dropouts=dropouts,
         held_in_eval=kinds_held,
@@ -136,7 +142,8 @@ def compare(
             _made_up(objective.model, slots, theirs["weights"], theirs["trained"]),
             Probe(objective, collate, moving) as probe,
         ):
-            off = _difference(theirs, probe, data, terms.loss_tolerance or 0.0)
+            tolerance = terms.loss_tolerance or 0.0
+            off = _difference_in_samples(theirs, probe, data, tolerance) or _difference(theirs, probe, data, tolerance)
     finally:
         objective.epoch = epoch
     if not off:
@@ -153,6 +160,24 @@ def compare(
 def _cannot_compare(cause: str) -> bool:
     warnings.warn(f"the loss was not compared with the organiser's, as {cause}: see that it is the same", stacklevel=6)
     return False
+
+
+def _samples(probe: Probe, data: Any, batches: Sequence[Sequence[int]]) -> list[same_noise.Sample | None]:
+    return [same_noise.sample(probe, data, numbers, seed) for seed, numbers in enumerate([*batches, *batches])]
+
+
+def _difference_in_samples(theirs: Reference, probe: Probe, data: Any, least_tolerance: float) -> str | None:
+    """Most must agree. In a narrow type a draw may fall on the other side of a threshold."""
+    if not any(theirs["samples"]):
+        return None
+    both = zip(_samples(probe, data, theirs["batches"]), theirs["samples"], strict=True)
+    pairs = np.array([(ours[1:], due[1:]) for ours, due in both if ours and due and ours[0] == due[0]])
+    for at in range(2) if len(pairs) >= FEWEST_SAMPLES else ():
+        gaps = [_gap(*it) for it in pairs[:, :, at]]
+        if np.median(gaps) > max(_ROUNDED[1], least_tolerance):
+            ours, due = pairs[np.argmax(gaps), :, at]
+            return f"a batch's {_FIGURES[at]} is {ours:.5g} with the same noise, and must be {due:.5g}"
+    return None
 
 
 def _difference(theirs: Reference, probe: Probe, data: Any, least_tolerance: float) -> str | None:
