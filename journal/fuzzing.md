@@ -481,7 +481,7 @@ It is now the default, since QUIC does that. Of 667 simulated tests, four then w
 | test | with overtaking |
 | --- | --- |
 | A crowd on one thread and on three | The report overflowed: chunks count when they are queued, and bytes when they are sent. Mended |
-| No seal waits for a full disk | 16 epochs on three of eight seeds, for 17 on all. The test demands 17. Not traced |
+| No seal waits for a full disk | 16 epochs on three of eight seeds, for 17 on all. The test demands 17: [LATE 1144](bugs/late-1144-full-disk-costs-a-busy-server.md) |
 | The expected failures of LATE 48 and LATE 13 | The first did not show, and the second had not after six CPU minutes. Both still show in the order of TCP |
 
 Those last three keep the order of TCP, and so do the tests whose subject is a message that waits behind chunks. With overtaking those pass without meeting their situation.

@@ -38,12 +38,16 @@ fn an_address_that_came_while_the_disk_was_full_is_written_down_afterwards() {
 
 /// An update takes 4 s of the server's uplink, and the state 12 s. So a peer that no seal waits for falls ever further behind.
 pub fn beside_a_busy_server(full_for_s: u32) -> impl Iterator<Item = Played> {
+    beside_a_busy_server_with(full_for_s, false)
+}
+
+fn beside_a_busy_server_with(full_for_s: u32, overtaking: bool) -> impl Iterator<Item = Played> {
     (1..=20).map(move |seed| {
         let text = format!(
             r#"
             seed = {seed}
             duration_s = 240
-            overtaking = false
+            overtaking = {overtaking}
             run = {{ target_samples = 95, padding_mb = 4, padding_optimizer = "adamw", checkpoint_every = 5, codec = "f32" }}
             class = [
                 {{ name = "server", count = 1, samples_per_s = 5, up_mbit = 8, latency_ms = 10 }},
@@ -79,5 +83,14 @@ fn but_no_seal_waits_for_it_while_its_disk_stays_full() {
     for played in beside_a_busy_server(1000).take(4) {
         let seals = played.lines.iter().filter(|line| matches!(line.entry, Entry::Sealed { .. })).count();
         assert!(seals >= 17, "only {seals} epochs have closed");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 1144")]
+fn as_many_epochs_close_where_messages_overtake_chunks() {
+    for played in beside_a_busy_server_with(1000, true) {
+        let seals = played.lines.iter().filter(|line| matches!(line.entry, Entry::Sealed { .. })).count();
+        assert!(seals >= 17, "known issue LATE 1144: only {seals} epochs have closed");
     }
 }
