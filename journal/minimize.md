@@ -81,7 +81,8 @@ No real card has been tried. On the stand-in, a batch waits for nothing unless t
 
 The old code compared parameters in full only now and then, and relied on counts of writes, samples and a patch of `.data` in between. An edit that was undone in time passed.
 Now every batch is followed by a checksum, on the device, and its flag goes into the same verdict as a NaN. That deleted the comparison on the thread that hands sums over.
-Small tensors are joined and compared with a copy, and large ones are summed in rows of 4 kB. A change that only moves values within such a row is not seen.
+Small tensors are joined and compared with a copy, and the words of large ones are dealt into 1,021 sums. Only a move by a multiple of that many words is not seen.
+A first version summed rows of 4 kB, and a reviewer objected that it missed any move within a row. The costs above are that version's. On 313 MB, its sums took 36 ms, whole columns 155, and columns in blocks of 64 rows 33.
 
 ## What was tried, and failed
 

@@ -197,6 +197,8 @@ def test_a_card_that_gives_only_garbage_for_a_while_closes_no_epoch_and_then_goe
 EDITS = {
     "signs": torch.Tensor.neg_,
     "rows": lambda it: it.copy_(it.flip(0)),
+    "columns": lambda it: it.copy_(it.flip(1)),
+    "two pairs": lambda it: it[50, :4].copy_(it[50, :4].roll(2)),
     "one value": lambda it: it[99, 99].add_(1e-6),
 }
 

@@ -10,6 +10,7 @@ TENSORS = {
     "one value": lambda: torch.rand(()),
     "small": lambda: torch.rand(3, 4),
     "large, with a rest": lambda: torch.rand(101, 102),
+    "of several blocks": lambda: torch.rand(601, 502),
     "an odd number of halves": lambda: torch.rand(9001).bfloat16(),
     "unaligned": lambda: torch.rand(9001)[1:],
     "bytes": lambda: torch.zeros(9001, dtype=torch.uint8),

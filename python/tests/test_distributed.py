@@ -236,7 +236,7 @@ def begin(office):
     [
         ("with_a_plain_loop", ["not_finite"]),
         ("with_workers_a_loss_scale_and_a_trial_at_every_batch", []),
-        ("with_mishaps", []),
+        ("with_mishaps", ["interrupted"]),
         ("with_losses_that_are_refused_first", []),
     ],
 )
@@ -318,7 +318,7 @@ def main(loop, rank, folder):
             report["epochs"] = [
                 (swarm.rows_of(at for one in it.contributions for at in one.ids), it.loss) for it in seals
             ]
-            report["drops"] = sorted(swarm.status()["drop_reasons"].keys() - {"missed_epoch", "interrupted"})
+            report["drops"] = sorted(swarm.status()["drop_reasons"].keys() - {"missed_epoch"})
     torch.save(report, folder / f"report-{rank}")
 
 

@@ -6,12 +6,19 @@ from urllib.request import urlopen
 import pytest
 import torch
 from runs import COMMAND, command, wait_until
+from swarmstep.training import learner
 from swarmstep.training.feeds import KEPT_ROWS
 from torch import nn
 
 from bench.swarm import free_address
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+@pytest.fixture(autouse=True)
+def no_later_trials(monkeypatch):
+    """They come by the clock, and could meet the unsound row."""
+    monkeypatch.setattr(learner, "TIME_PER_TRIAL", 1e9)
 
 
 def loss(model, batch):
@@ -49,7 +56,29 @@ def repeated(_model, optimizer):
     next(train(optimizer, [3]))
 
 
-@pytest.mark.parametrize("mistake", [not_finite, too_large, scaler, parameters_changed, repeated])
+def no_gradient(_model, optimizer):
+    def of_nothing(model, batch):
+        return loss(model, batch) if batch.all() else (torch.zeros((), requires_grad=True), 1)
+
+    batches = train(optimizer, [0], of_nothing)
+    with pytest.warns(UserWarning, match="no gradient for any trained parameter"):
+        next(batches)
+
+
+def interrupted(_model, optimizer):
+    def interrupting(model, batch):
+        if not batch.all():
+            raise KeyboardInterrupt
+        return loss(model, batch)
+
+    batches = train(optimizer, [0], interrupting)
+    with pytest.raises(KeyboardInterrupt):
+        next(batches)
+
+
+@pytest.mark.parametrize(
+    "mistake", [not_finite, too_large, scaler, parameters_changed, repeated, no_gradient, interrupted]
+)
 def test_a_dropped_batch_is_counted_once_under_its_reason(office, mistake):
     model = nn.Linear(1, 1, bias=False)
     office.init(model, target_samples=1000)

@@ -9,8 +9,10 @@ from torch import Tensor
 
 from . import devices
 
-ROW_WORDS = 512
-"""So many words of a large tensor are added up. A change that only moves values within such a row is not seen."""
+COLUMNS = 1021
+"""A large tensor's words are dealt into so many sums. That is prime, so that no flip or transposition keeps them."""
+BLOCK_ROWS = 64
+"""A processor adds down whole columns at a third of its memory's speed, and down so many rows at all of it."""
 COPIED_WORDS = 2048
 """A tensor up to this size is compared with a copy, as all those take one call together."""
 
@@ -34,7 +36,7 @@ class Checksums:
             if (words := _words(tensor.detach())) is None:
                 self._opaque.append(tensor)
                 continue
-            whole = len(words) - len(words) % ROW_WORDS if len(words) > COPIED_WORDS else 0
+            whole = len(words) - len(words) % COLUMNS if len(words) > COPIED_WORDS else 0
             rest = [words[whole:]] if whole < len(words) else []
             if isinstance(devices.at(words.device), devices.Processor):
                 # Joining bytes takes a tenth of the time of joining tensors.
@@ -43,7 +45,7 @@ class Checksums:
             if rest or whole:
                 copied, added = self._groups.setdefault((words.device, words.dtype), ([], []))
                 copied += rest
-                added += [words[:whole].view(-1, ROW_WORDS)] if whole else []
+                added += _blocks(words[:whole].view(-1, COLUMNS))
 
     def differ(self, card: torch.device | None = None) -> Tensor | bool:
         """The answer is left on the `card`, so that the host does not wait for it."""
@@ -61,8 +63,16 @@ class Checksums:
 
     def _current(self) -> list[Tensor]:
         groups = self._groups.items()
-        sums = [torch.cat([*copied, *(it.sum(1, dtype=kind) for it in added)]) for (_, kind), (copied, added) in groups]
+        sums = [
+            torch.cat([*copied, *(it.sum(1, dtype=kind).sum(0, dtype=kind) for it in added)])
+            for (_, kind), (copied, added) in groups
+        ]
         return sums + [it.detach().to_dense().float().view(torch.int32).sum().reshape(1) for it in self._opaque]
+
+
+def _blocks(rows: Tensor) -> list[Tensor]:
+    whole = len(rows) - len(rows) % BLOCK_ROWS
+    return [it for it in (rows[:whole].view(-1, BLOCK_ROWS, COLUMNS), rows[None, whole:]) if it.numel()]
 
 
 def _words(tensor: Tensor) -> Tensor | None:

@@ -35,6 +35,7 @@ Ids = int | list[tuple[int, int]]
 
 _UNSOUND = {
     "not_finite": "its gradient or its loss is NaN or infinite",
+    "no_gradient": "its loss has no gradient for any trained parameter",
     "too_large": "its gradient is over the run's gradient_limit",
 }
 

@@ -262,7 +262,8 @@ class Optimizer(Member, torch.optim.Optimizer):
     def _hand_in_batch(self, used: Sequence[Batch] | int, gradient: Gradient, waits: bool) -> None:
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
         if known(gradient.weight) != 0 and not gradient.parts:
-            return self._drop("no_gradient")
+            self._drop("no_gradient")
+            return self._tell_of_drop("no_gradient")
         if known(gradient.weight) != 0 and not math.isfinite(known(gradient.loss) or 0.0):
             return self._drop_not_finite()
         samples = count_samples(used)
