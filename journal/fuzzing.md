@@ -466,6 +466,8 @@ We aimed at 100,000 seeds, and **played far fewer**. A storm cost 4 to 5 CPU sec
 | fe10cee7 | 0..800, which CI plays | 800 | none |
 | fe10cee7 | 3000000..3000200 | 200 | none |
 | fe10cee7 | 1000000..1000900 and 2000000..2000900, without `several-groups` | 1,800 | none |
+| A draft of the pinned steward | 300..600, and 5000000..5000100 without `several-groups` | 400 | 21, all "stuck at `NoQuorum`". In the twelve of that kind that we read, the swarm went on, and the checker missed that a warrant vouches for a sole voter |
+| the same | parts of three more batches | not counted | Seven more of that kind, and seed 634: an order names a sole voter that cannot be dialled, which then hears of it only from others, and never votes |
 
 No failure among 2,000 new seeds shows only that the rate is probably under 1.5 in 1,000. At c82c81d5 it was 2 in 5,000: [WRONG 1140](bugs/wrong-1140-quorum-goes-back-for-one-peer.md) and
 [LATE 1141](bugs/late-1141-first-answer-waits-its-turn.md). The two changes for the first were tried only together. A seed that passes may still have used an excuse: in the first row, 104 needed one that names an open bug, and 160 needed `recover`.
