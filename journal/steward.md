@@ -1,5 +1,7 @@
 # The steward
 
+From version 3003 it signs warrants only among three voters, and [the pin](the-pin.md) does the rest.
+
 ## The problem
 
 With the defaults, five friends who kept different hours trained in 11 of 176 machine-hours. A first peer that never stopped was not

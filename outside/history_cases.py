@@ -92,8 +92,8 @@ def reunite(swarm: Swarm, gone: Collection[int] = ()) -> None:
 @case
 def steward_cut_off(swarm: Swarm) -> None:
     """The steward is cut off with the fewest voters, and newcomers join it. The others restart, and have the timer."""
-    voters, newcomers = small(swarm, 5 + swarm.seed % 2 * 2, 2)
-    few = voters[: 3 if len(voters) < 6 else 4] + newcomers
+    voters, newcomers = small(swarm, 3 + swarm.seed % 2, 2)
+    few = voters[:-1] + newcomers
     most = swarm.others(few)
     swarm.cut(few)
     with timer(swarm):
@@ -108,12 +108,15 @@ def steward_cut_off(swarm: Swarm) -> None:
 
 @case
 def bedtime(swarm: Swarm) -> None:
-    """All but the steward quit, and it saves with newcomers. They go off, and the evening's voters are back first."""
-    voters, newcomers = small(swarm, 3 + swarm.seed % 3, 2)
+    """All but the steward quit, and newcomers train beside it. They save once all but one of the voters are back.
+    Then all go off, and the evening's voters are back first."""
+    voters, newcomers = small(swarm, 4 + swarm.seed % 2, 2)
     for peer in voters[1:]:
         swarm.kill([peer], signal.SIGTERM)
         swarm.hold(swarm.chance.uniform(0, 4))
     swarm.start(newcomers)
+    swarm.until(lambda: len(swarm.answers(newcomers)) == len(newcomers), "the newcomers to answer")
+    swarm.start(voters[1:-1])
     save_more(swarm, [0, *newcomers])
     swarm.blackout()
     with timer(swarm):
@@ -135,13 +138,13 @@ def steward_from_backup(swarm: Swarm, voters: list[int], newcomers: list[int]) -
 
 @case
 def steward_restored_after_bedtime(swarm: Swarm) -> None:
-    """Its backup is from before the others quit."""
+    """Its backup is from before the others quit. The last of them has missed what was saved since."""
     voters, newcomers = small(swarm, 3 + swarm.seed % 2, 2)
     swarm.copy_disk(0)
     swarm.kill(voters[1:], signal.SIGTERM)
-    swarm.start(newcomers)
+    swarm.start([*voters[1:-1], *newcomers])
     with timer(swarm):
-        steward_from_backup(swarm, voters, newcomers)
+        steward_from_backup(swarm, [0, voters[-1]], newcomers)
 
 
 @case

@@ -15,7 +15,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | a limit |
 | [LOST 5](lost-05-lost-copies-still-count.md) | a copy that had rotted or been removed still counted | fixed |
 | [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
-| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | **narrowed** |
+| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | fixed |
 | [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
 | [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | a limit |
 | [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
@@ -178,7 +178,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 300](wrong-300-faulty-majority-in-one-group.md) | faulty trainers count if they are most of one group | fixed |
 | [WRONG 301](wrong-301-codecs-noise-is-clipped.md) | with Muon, `clip_norm` counts the codec's noise | fixed |
 | [WRONG 302](wrong-302-status-of-a-backup.md) | `status` of a backup shows the live peer | fixed |
-| [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | **narrowed** |
+| [WRONG 307](wrong-307-missed-forced-warrant.md) | voters who missed a forced recovery answer without what was saved | a limit |
 | [WRONG 308](wrong-308-averaging-while-samples-lack.md) | a peer says `averaging` for as long as its round lacks samples | fixed |
 | [WRONG 310](wrong-310-interrupted-amend.md) | an interrupted `amend` is called done | fixed |
 | [WRONG 380](wrong-380-overwritten-buffer-is-averaged.md) | a buffer that batches overwrite with samples was averaged | fixed |
@@ -367,7 +367,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 389](hang-389-paused-past-its-last-epoch.md) | a paused trainer stayed past `--until-epoch` | fixed |
 | [HANG 391](hang-391-lan-undialable-after-a-visitor.md) | one visitor with a public address left a whole LAN undialable | fixed |
 | [HANG 392](hang-392-given-address-is-anothers.md) | a peer that was given the first peer's public address dialled nobody | fixed |
-| [HANG 420](hang-420-restart-awaits-a-claim.md) | a first peer that restarts among fewer than three voters waits for a person | **open** |
+| [HANG 420](hang-420-restart-awaits-a-claim.md) | a first peer that restarts among fewer than three voters waits for a person | fixed |
 | [HANG 435](hang-435-peers-that-share-a-disk-wait.md) | peers that have filled one disk wait for each other | fixed |
 | [HANG 436](hang-436-update-takes-the-checkpoints-room.md) | an update takes the room of the checkpoint that is being written | fixed |
 | [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |

@@ -20,4 +20,4 @@ It counts only a quorum and the organiser's warrants.
 
 ## Cost, and what is left
 
-Two of four have no signer to spare, so `recover` now asks for `--force` there, and a timer does not end the wait. That is the price of [LOST 7](lost-07-old-disks-vote.md): a restarted steward may be a snapshot.
+Two of four have no signer to spare, so `recover` now asks for `--force` there, and a timer does not end the wait. That is the price of [LOST 7](lost-07-old-disks-vote.md): a restarted steward may be a snapshot. [The pin](../the-pin.md#what-cannot-be-had) does not change that.

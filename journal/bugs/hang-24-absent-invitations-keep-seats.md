@@ -35,7 +35,7 @@ A second tester replaced a shared invitation's machines one by one, and played a
 
 ## What is left
 
-If [the steward](../steward.md) is among those who stay, it hands the votes to their machines. The rest is about other runs.
+Before version 3003, [the steward](../steward.md) handed the votes to their machines if it was among those who stay. That was [HOLE 100](hole-100-a-quorum-after-the-evening.md).
 
 **Once four invitations have met, saving ends if all but two of them quit,** however many machines those two have, until a third is back or the organiser runs `recover`.
 One short visit of a fourth is enough. The expected failure is `saving_goes_on_when_four_invitations_have_met_and_two_stay_with_seven_machines`. To avoid it, give each machine an invitation of its own.

@@ -1,6 +1,6 @@
 # LOST 7: old disks vote before they have caught up
 
-**Narrowed.** A copied or restored folder has no vote. One snapshot of a whole disk saves no second history, and no loop is told `backed` or `ended` on its word. More snapshots than a quorum bears still can.
+**Fixed.** A copied or restored folder has no vote. Beside one snapshot of a whole disk no peer saves a second history, or answers without what was saved. More snapshots than a quorum bears are [LIMIT 2](no-complete-fix.md#limit-2-a-quorum-comes-back-on-snapshots).
 
 ## How it showed
 
@@ -58,7 +58,7 @@ An independent check of clients' records started the original of a first peer th
 since a sole voter must restart. It must, but it need not seat others. The steward's warrants had the same flaw among two, four, five, six and seven voters.
 
 - Among three or more, the steward signs only with a signer to spare.
-- A voter that could have gone on alone is [in doubt](../../docs/history.md#doubt) after a start, and keeps the voters too few to save. Whether it could follows from its handovers, so the vote file is unchanged.
+- A voter that could have gone on alone was put *in doubt* after a start, and keeps the voters too few to save. Whether it could follows from its handovers, so the vote file is unchanged.
 - `init` and `claim` leave a file that lifts the doubt for one start. So a new run takes no further step. The file is void if the mark outside the folder shows that the peer has got further.
 
 The tests are in `crates/protocol/tests/hostile/snapshots.rs`, and `a_quorum_with_one_old_disk_knows_what_the_steward_has_decided…` is the model. The checker has a new excuse, `awaits_claim`.
@@ -99,13 +99,17 @@ The cost is [HANG 420](hang-420-restart-awaits-a-claim.md).
   `a_forced_recovery_that_a_stale_peer_brings_again_does_not_end_the_doubt` failed before. No test replays an order.
   The cost is a `claim`, if the command cannot reach that voter, or if the voter restarts before the first anchor after an order.
 
+## Nobody decides alone
+
+A voter in doubt still trained, so on a snapshot the first answers beside it lacked what was saved. To hold it back would have stopped every small run at each reboot, since the voters were two each night.
+[The pin](../the-pin.md) keeps them at four. Doubt is gone, and a rebooted voter that could have gone on alone neither votes nor answers until it is claimed, at any version.
+A leader's own word no longer counts as the organiser's delivery of a warrant.
+
+The test is `a_first_answer_beside_the_only_voters_snapshot_has_what_was_saved`, in `snapshots.rs`, which was the expected failure.
+
 ## What is left
 
-- **A voter in doubt still trains,** so that a reboot stops nobody's work. On a snapshot the first answers beside it lack what was saved. They are not backed.
-  None of that is saved, and the two logs conflict until `recover --force`. The expected failure is in `snapshots.rs`. To hold it back would stop every small run at each restart of its first peer, until a person came.
-- **A snapshot with its memory** is free of doubt.
-- **A used warrant may still end a doubt, by reading.** A leader sends each warrant to those who have yet to write it, and so to itself, and `Peer::on_delivered` takes its own word for the organiser's. Four real runs with two voters did not show it.
-- A run at protocol 3000 has no doubt until it is upgraded.
+These are limits. A snapshot with its memory needs no claim.
 
 **A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot
 among four voters loses nothing, and after two both sides warn and keep their checkpoints.

@@ -77,7 +77,7 @@ This is no longer so: the wait is 20 s ([one-promise-about-disks](../one-promise
 ## LIMIT 12: voters cannot know of a forced recovery that they have missed
 
 This is [narrowed](wrong-307-missed-forced-warrant.md) for warrants. But a forced *order* can leave out a whole quorum. If those voters come back after all, and meet nobody who took part, they have the same disks and messages as in a run with no order, where they must go on.
-So their first answer can lack what was saved meanwhile.
+So their first answer can lack what was saved meanwhile. So it can among three voters, if the only signer of a forced warrant has since lost its vote file: that looks like any wiped voter of three.
 
 ## LIMIT 570: a peer remembers only what its disk keeps
 

@@ -1,6 +1,6 @@
 # WRONG 307: voters who missed a forced recovery answer without what was saved
 
-**Narrowed.** No round is confirmed while the absent voters could have been given a warrant, forced or not. This is the part of [LIMIT 12](no-complete-fix.md#limit-12-voters-cannot-know-of-a-forced-recovery-that-they-have-missed) that can be mended.
+**A limit.** No round is confirmed while the absent voters could have been given a warrant, forced or not. What is left is part of [LIMIT 12](no-complete-fix.md#limit-12-voters-cannot-know-of-a-forced-recovery-that-they-have-missed).
 
 ## How it showed
 

@@ -11,7 +11,6 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 
 # What each script's last line says while its bug shows. Any other way of exiting with 1 fails the test.
 EVIDENCE = {
-    "hole-100": "Ada's machines by themselves",
     "hang-200": "`recover --yes` exits 2",
     "late-306": "MB",
     "late-780": "three epochs took",

@@ -221,13 +221,13 @@ def test_so_is_one_that_the_anchors_no_longer_named(office, restarts):
     others = [office.join(name, first.address) for name in ("ann", "ben")]
     wait_until(lambda: first.status()["peers_online"] == 3)
     train(first, lambda: told.add(first.saved) or len(told) > 8)
-    others[1].close()
     target = max(told - {None} - {checkpoint["epoch"] for checkpoint in first.status()["checkpoints"]})
     seal = next(seal.hash for seal in first.seals() if seal.epoch == target)
     if restarts:
         address = first.address
         first.close()
         first = office.first(listen=address, public_address=address)
+    others[1].close()
     command("rollback", "--seal", seal[:16], "--dir", office.dir, "--peer", first.address, "--yes", "--force")
     wait_until(lambda: first.status()["epochs_discarded"])
     first.skip()
@@ -302,19 +302,25 @@ def test_a_first_peer_that_restarts_alone_with_no_reboot_saves_unclaimed(office)
     train(first, lambda: first.saved is not None)
 
 
-def test_a_first_peer_that_reboots_alone_says_that_it_saves_once_it_is_claimed(office):
+def test_a_first_peer_that_reboots_alone_says_that_it_waits_and_saves_once_it_is_claimed(office):
     office.init(1, checkpoint_every=2)
-    office.first().close()
-    reboot(office.first_folder)
     first = office.first()
     address = first.address
+    first.close()
+    reboot(office.first_folder)
+    settings = {"listen": address, "public_address": address}
+    waiter = office.script(f"swarmstep.Peer(**first | {settings!r})", stderr=subprocess.PIPE)
+    assert any("waiting for a claim" in line for line in waiter.stderr)
+    code = f"swarmstep.Peer({office.invite('cy', address)!r}, **first | {{'folder': {str(office.folder / 'cy')!r}}})"
+    friend = office.script(code, stderr=subprocess.PIPE)
+    assert any("ask the organiser to run swarmstep claim" in line for line in friend.stderr)
+    for process in (waiter, friend):
+        process.kill()
+        process.wait()
+    assert "then has its vote" in command("claim", "--dir", office.first_folder)
+    first = office.first(**settings)
     for name in ("ada", "ben"):
         office.keep_busy(office.join(name, address))
-    wait_until(lambda: any(it["kind"] == "awaits_claim" for it in first.status()["warnings"]))
-    assert first.status()["saved"] is None
-    first.close()
-    assert "may then seat more voters" in command("claim", "--dir", first.folder)
-    first = office.first(listen=address, public_address=address)
     train(first, lambda: first.saved is not None)
 
 
@@ -322,10 +328,17 @@ def test_a_first_peer_that_reboots_alone_is_backed_once_it_is_claimed_while_it_r
     office.init(1)
     office.first().close()
     reboot(office.first_folder)
-    first = office.first()
-    train(first, lambda: first.backed or any(it["kind"] == "awaits_claim" for it in first.status()["warnings"]))
-    assert not first.backed
-    assert "may now seat more voters" in command("claim", "--dir", first.folder)
-    train(first, lambda: first.backed)
-    again = subprocess.run([COMMAND, "claim", "--dir", first.folder], capture_output=True, text=True)
+    code = """
+        peer = swarmstep.Peer(**first)
+        while not peer.backed:
+            peer.skip()
+            time.sleep(0.05)
+        print("backed")
+        input()
+        """
+    waiter = office.script(code, stdin=subprocess.PIPE, stderr=subprocess.PIPE)
+    assert any("waiting for a claim" in line for line in waiter.stderr)
+    assert "has its vote again" in command("claim", "--dir", office.first_folder)
+    assert waiter.stdout.readline() == "backed\n"
+    again = subprocess.run([COMMAND, "claim", "--dir", office.first_folder], capture_output=True, text=True)
     assert again.returncode and "awaits no claim" in again.stderr

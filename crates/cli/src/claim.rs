@@ -10,7 +10,7 @@ use swarmstep_organiser::office::{KEY_FILE, Office};
 use crate::Failure;
 
 const CAUTION: &str = "A folder that was copied or restored has lost its vote, since it may not know how it has voted. \
-    And one of only one or two voters may need a claim after a restart, before it seats enough others to save. \
+    And while a run has fewer than three voters, its first peer needs a claim after each reboot. \
     Claim a folder only if no other copy has run since this one was made, and none ever will. To claim a backup, a snapshot or a copy that \
     was left behind, can split the run in two and lose what it has saved. Likewise, claim the organiser's folder only if \
     no other copy has invited, revoked or ordered anything since this one was made, and none ever will.";
@@ -36,7 +36,7 @@ impl Command {
         }
         let has_vote_again = match claim(&self.dir) {
             Err(FolderError::InUse(_)) if vouch_for_running(&self.dir)? => {
-                println!("{dir} is taken to be its peer's newest folder. That peer may now seat more voters.");
+                println!("{dir} is taken to be its peer's newest folder. That peer has its vote again.");
                 return Ok(ExitCode::SUCCESS);
             }
             Err(FolderError::InUse(_)) => {
@@ -53,7 +53,7 @@ impl Command {
                 println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder.")
             }
             (_, true) => println!(
-                "{dir} is taken to be its peer's newest folder. Start that peer before this machine restarts: it may then seat more voters."
+                "{dir} is taken to be its peer's newest folder. Start that peer before this machine restarts: it then has its vote."
             ),
             _ => println!("{dir} has no vote to claim: it has lost none by being copied. Nothing was changed."),
         }

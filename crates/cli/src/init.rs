@@ -108,8 +108,11 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
         }
     }
     if charter.clauses.steward.is_some() {
-        writeln!(out, "  steward   the first peer lets a few voters go on while others are off, so leave it running")?;
-        writeln!(out, "            in a small group. After it restarts, that may take `swarmstep recover --force`")?;
+        writeln!(
+            out,
+            "  steward   the first peer lets whoever comes train while the others are off, so leave it running"
+        )?;
+        writeln!(out, "            in a small group. After it restarts, it needs two of the last three other voters")?;
     }
     if charter.clauses.rendezvous {
         writeln!(out, "  finding   a peer that knows no live address asks BitTorrent's public DHT")?;
@@ -191,7 +194,7 @@ Next:
        swarmstep claim --dir {first_peer}{unless_in_place}
        swarmstep join --dir {first_peer} --listen 0.0.0.0:{port}
      It is the first voter, so the run cannot begin without it. Claim one copy, once: a second, or a backup, can split
-     the run in two.
+     the run in two. Until three machines have been online together, claim it again after each reboot.
   2. Back up what is left of {dir}, and keep {key} off the machines that run peers.
   3. Invite each volunteer:
        swarmstep invite NAME --dir {dir}{peer_option}

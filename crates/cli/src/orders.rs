@@ -147,14 +147,11 @@ pub struct Sign {
 pub enum Problem {
     #[error("no peer has answered: name one that is online, and not revoked, with --peer HOST:PORT")]
     NoAnswer,
-    #[error(
-        "a quorum is making anchors, so the run needs no recovery, unless the first peer asks for swarmstep claim: to \
-         replace its voters anyway, give --force"
-    )]
+    #[error("a quorum is making anchors, so the run needs no recovery: to replace its voters anyway, give --force")]
     Working,
     #[error(
-        "enough voters are online, so the run should go on by itself within minutes, and nothing was signed. If it does \
-         not, give --force"
+        "enough voters are online, so the run should go on by itself within minutes, unless the first peer asks for \
+         swarmstep claim. Nothing was signed. If it does not go on, give --force"
     )]
     InReach,
     #[error(

@@ -2,7 +2,9 @@
 
 use swarmstep_lab::record::{Digest, Entry, History, Line, Wait};
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Options, Played};
+use swarmstep_lab::sim::{self, Intervention, Options, Played};
+
+use crate::known_issues::plays_with;
 
 const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
 
@@ -91,15 +93,16 @@ fn a_peer_that_starts_beside_a_minority_says_that_it_waits_for_a_quorum_and_answ
 }
 
 #[test]
-fn if_four_of_the_seven_are_there_with_the_steward_it_answers_and_saves_before_the_others_are_back() {
+fn if_four_of_the_seven_are_there_an_unforced_recovery_lets_them_answer_and_save_before_the_others_are_back() {
     let events = "{ at_s = 60, do = 'kill', class = 'most', share = 1.0, for_s = 100 },
                   { at_s = 70, do = 'kill', class = 'back', for_s = 5 }";
-    // The first peer to start is the steward.
-    let has_steward = |played: &Played| History::of(&played.lines).steward().is_some_and(|it| it.starts_with("few"));
-    let plays = plays(RUN, &[class("few", 3, 0), class("back", 1, 0), class("most", 3, 0)], events, 240);
-    let plays = Vec::from_iter(plays.filter(has_steward).take(3));
-    assert_eq!(plays.len(), 3);
-    for played in plays {
+    let options = Options { interventions: vec![(85.0, Intervention::Warrant)], ..Options::default() };
+    let classes = [class("few", 3, 0), class("back", 1, 0), class("most", 3, 0)];
+    for played in plays_with(RUN, &classes, events, 240, options).take(3) {
+        assert!(
+            told(&played, "back").all(|(t, ..)| !(75.0..=85.0).contains(&t)),
+            "the steward signs no warrant for seven"
+        );
         assert!(played.report.passed(), "{}", played.report);
         assert!(told(&played, "back").any(|(t, ..)| t > 75.0 && t < 110.0));
         assert!(played.lines.iter().any(|it| it.t > 90.0 && it.t < 160.0 && matches!(it.entry, Entry::Saved { .. })));

@@ -19,7 +19,7 @@ pub fn plays(run: &str, classes: &[String], events: &str, duration_s: u32) -> im
     plays_with(run, classes, events, duration_s, Options::default())
 }
 
-fn plays_with(
+pub fn plays_with(
     run: &str,
     classes: &[String],
     events: &str,

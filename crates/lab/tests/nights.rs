@@ -41,7 +41,7 @@ fn play_with_timer(
     );
     let interventions = (45..duration_s).step_by(45).filter_map(|at_s| Some((f64::from(at_s), timer?))).collect();
     let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { interventions, ..Options::default() });
-    assert!(played.halt.is_none() && played.report.passed_but_for(&["HANG 420"]), "seed {seed}: {}", played.report);
+    assert!(played.halt.is_none() && played.report.passed(), "seed {seed}: {}", played.report);
     assert_nothing_saved_is_given_up(&played);
     played
 }
@@ -100,13 +100,18 @@ fn stays_s(played: &Played, peer: &str) -> Vec<(f64, f64)> {
 }
 
 #[test]
-fn early_risers_and_a_newcomer_train_and_save_beside_the_peer_that_stayed_on() {
+fn early_risers_and_a_newcomer_train_beside_the_peer_that_stayed_on_and_save_with_two_of_the_last_voters() {
     let evening = ["ada", "ben", "cleo", "dev"];
     let peers = [&[("server", true, true), ("eve", false, false)], &evening.map(|it| (it, true, false))[..]].concat();
-    // Those who were killed have handed nothing over, so the steward then needs two of the last three.
-    let mornings =
-        [("quit", &["ada", "ben", "eve"][..]), ("quit", &["eve", "ada"]), ("kill", &["ada", "ben", "cleo", "eve"])];
-    for (seed, (exit, risers)) in (1..).zip(mornings) {
+    // Ada leaves first, so the last voters are the other three. Saving takes two of those.
+    let mornings = [
+        ("quit", &["ada", "ben", "eve"][..], false),
+        ("quit", &["eve", "ada"], false),
+        ("kill", &["ada", "ben", "cleo", "eve"], true),
+        ("kill", &["eve", "ada"], false),
+        ("quit", &["eve", "dev", "ben"], true),
+    ];
+    for (seed, (exit, risers, saves)) in (1..).zip(mornings) {
         let bedtimes = (0..).zip(evening).map(|(turn, peer)| event(30 + 40 * turn, exit, peer));
         let events = Vec::from_iter(bedtimes.chain(risers.iter().map(|peer| event(240, "join", peer))));
         let played = play(seed, &peers, &events, 340);
@@ -115,23 +120,28 @@ fn early_risers_and_a_newcomer_train_and_save_beside_the_peer_that_stayed_on() {
             println!("{exit}, {peer}: waited {:.1} s of {online_s:.0}", online_s - trained_s);
             assert!(online_s - trained_s < 20.0, "seed {seed}: {peer} waited {:.1} s", online_s - trained_s);
         }
-        assert!(saves_since(&played, 240), "seed {seed}");
+        assert_eq!(saves_since(&played, 240), saves, "seed {seed}");
     }
 }
 
 #[test]
-fn the_voters_follow_a_party_down_to_the_peer_that_stays_on_and_back_up_in_the_morning() {
+fn after_a_party_a_newcomer_trains_beside_the_peer_that_stays_on_and_saves_when_the_party_is_back() {
     for (seed, leavers) in (1..).zip([2, 3, 6, 11]) {
         let party = &TWELVE[..leavers];
         let mut peers = vec![("server", true, true), ("newcomer", false, false), ("other", false, false)];
         peers.extend(party.iter().map(|name| (*name, true, false)));
         let mut events = Vec::from_iter(party.iter().map(|peer| event(40, "quit", peer)));
         events.extend([event(100, "join", "newcomer"), event(130, "join", "other")]);
-        let played = play(seed, &peers, &events, 180);
-        assert_eq!(voters_at(&played, 90).len(), 2, "seed {seed}");
+        let night = play(seed, &peers, &events, 180);
+        let voters = voters_at(&night, 90);
+        assert!(voters.len() == (leavers + 1).min(4) && !saves_since(&night, 50), "seed {seed}: {voters:?}");
+        // Among three the steward is not pinned. It needs one of the others, and then signs a warrant.
+        let back = voters.iter().filter(|voter| **voter != "server").take(if leavers == 2 { 1 } else { 2 });
+        events.extend(back.map(|peer| event(if leavers == 2 { 100 } else { 150 }, "join", peer)));
+        let played = play(seed, &peers, &events, 200);
         let (online_s, trained_s) = stays_s(&played, "newcomer")[0];
         assert!(online_s - trained_s < 20.0, "seed {seed}: it waited {:.1} s", online_s - trained_s);
-        assert!(saves_since(&played, 130), "seed {seed}: the voters are {:?}", voters_at(&played, 170));
+        assert!(saves_since(&played, 150), "seed {seed}: the voters are {:?}", voters_at(&played, 190));
     }
 }
 
@@ -147,9 +157,13 @@ const HOURS: [(&str, &[(u32, u32)]); 5] = [
 ];
 
 /// Plays two days, and gives the share of the friends' hours in which they could train, and whether the last evening is saved.
+///
+/// If the server is to reboot, they have all met for a moment at the launch. Otherwise it would wait for a claim.
 fn friends_days(seed: u64, exit: &str, server_reboots: bool, timer: Option<Intervention>) -> (f64, bool) {
-    let peers = [&[("server", true, true)], &HOURS.map(|(name, _)| (name, false, false))[..]].concat();
-    let mut events = Vec::new();
+    let have_met = server_reboots && timer.is_none();
+    let peers = [&[("server", true, true)], &HOURS.map(|(name, _)| (name, have_met, false))[..]].concat();
+    let goodbyes = (0..).zip(HOURS.iter().rev()).map(|(turn, (peer, _))| event(10 + 10 * turn, exit, peer));
+    let mut events = Vec::from_iter(goodbyes.filter(|_| have_met));
     for day in [0, 24] {
         for (peer, (from, until)) in HOURS.iter().flat_map(|(peer, hours)| hours.iter().map(move |it| (peer, it))) {
             events.extend([event((day + from) * HOUR_S, "join", peer), event((day + until) * HOUR_S, exit, peer)]);
@@ -172,26 +186,21 @@ fn five_friends_who_quit_at_different_hours_train_beside_a_peer_that_stays_on() 
     assert!(share >= 0.9 && saves);
 }
 
-/// Among four voters the steward has no signer to spare, so two who are online must wait for a third, or for the organiser.
 #[test]
 fn five_friends_who_switch_off_without_a_word_train_beside_a_peer_that_stays_on() {
-    for (timer, least) in [(None, 0.7), (Some(Intervention::Recovery), 0.9)] {
+    for timer in [None, Some(Intervention::Recovery)] {
         let (share, saves) = friends_days(2, "kill", false, timer);
-        assert!(share >= least && saves);
+        assert!(share >= 0.9 && saves);
     }
 }
 
-/// A steward that has restarted may be on an old disk. So it waits for the friend who was online last, who is away for
-/// seven of these hours each day.
+/// A steward that has rebooted may be on an old disk. So the first to come wait until two of the last three voters are there.
 #[test]
-fn five_friends_lose_only_the_morning_if_the_peer_that_stays_on_reboots_each_night() {
-    assert!(friends_days(3, "quit", true, None).0 >= 0.7);
-}
-
-#[test]
-#[should_panic(expected = "known issue HANG 420")]
-fn five_friends_save_though_the_peer_that_stays_on_reboots_each_night() {
-    assert!(friends_days(3, "quit", true, None).1, "known issue HANG 420: it seats no third voter until it is claimed");
+fn five_friends_lose_only_the_morning_and_save_if_the_peer_that_stays_on_reboots_each_night() {
+    for exit in ["quit", "kill"] {
+        let (share, saves) = friends_days(3, exit, true, None);
+        assert!(share >= 0.7 && saves);
+    }
 }
 
 #[test]

@@ -128,6 +128,6 @@ fn after_two_snapshots_among_four_voters_have_forked_the_log_both_sides_warn_and
             assert!(of(class).all(|line| line.entry != Entry::Dropped { epoch, state }), "{class}");
         }
         // The checker lets no disk delete a saved checkpoint but for a saved descendant, even after a fork.
-        assert!(played.report.passed_but_for(&["LOST 7"]), "{}", played.report);
+        assert!(played.report.passed_but_for(&["LIMIT 2"]), "{}", played.report);
     }
 }

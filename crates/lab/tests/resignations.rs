@@ -81,9 +81,9 @@ fn a_voter_whose_disk_was_full_for_a_while_counts_among_those_who_stay() {
 }
 
 #[test]
-fn one_of_two_voters_quits_and_leaves_no_sole_voter() {
-    let played = play(1, &[("stay", 1, 0), ("go", 1, 0)], "{ at_s = 40, do = 'quit', class = 'go' }", 80);
-    assert_eq!(voters(&played, 80.0).len(), 2);
+fn one_of_three_voters_quits_and_leaves_nobody_who_could_decide_alone() {
+    let played = play(1, &[("stay", 2, 0), ("go", 1, 0)], "{ at_s = 40, do = 'quit', class = 'go' }", 80);
+    assert_eq!(voters(&played, 80.0).len(), 3);
 }
 
 #[test]

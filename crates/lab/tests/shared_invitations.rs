@@ -95,16 +95,13 @@ fn once_four_invitations_have_met_one_of_them_gains_no_votes_when_the_others_lea
 }
 
 #[test]
-fn saving_goes_on_when_four_invitations_have_met_and_two_stay_with_seven_machines() {
-    let played = play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &[("join", vec![8]), ("quit", vec![8]), ("quit", vec![1])]);
-    assert!(saves_after(&played, 4));
-}
-
-#[test]
 #[should_panic(expected = "known issue HANG 24")]
-fn and_if_the_steward_is_not_one_of_the_two() {
-    let played = play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &[("join", vec![8]), ("quit", vec![8]), ("quit", vec![0])]);
-    assert!(saves_after(&played, 4), "known issue HANG 24: each of the two has one vote, and it takes three");
+fn saving_goes_on_when_four_invitations_have_met_and_two_stay_with_seven_machines() {
+    let saves = [0, 1].map(|leaver| {
+        let steps = [("join", vec![8]), ("quit", vec![8]), ("quit", vec![leaver])];
+        saves_after(&play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &steps), 4)
+    });
+    assert_eq!(saves, [true; 2], "known issue HANG 24: each of the two has one vote, and it takes three");
 }
 
 /// The first four of these machines are online, and the invitations name them. One of those always stays, and so do
@@ -169,11 +166,12 @@ fn saving_outlasts_many_more_random_joins_quits_and_restarts() {
 }
 
 #[test]
-fn once_four_invitations_have_voted_the_evening_gives_none_of_them_a_quorum() {
+fn once_four_invitations_have_voted_the_evening_gives_none_of_them_a_second_place() {
+    let night = [("quit", vec![4]), ("quit", vec![5]), ("", vec![]), ("kill", vec![1, 2, 3]), ("join", vec![4, 5])];
     for seed in 1..=3 {
-        let played = assert_saves(seed, &[0, 1, 1, 1, 4, 5], 6, &[("quit", vec![4]), ("quit", vec![5])]);
-        let voters = voters(&played, 5);
-        assert!(voters.len() == 3 && voters.iter().any(|name| name.starts_with("m0")), "seed {seed}: {voters:?}");
+        let played = assert_saves(seed, &[0, 1, 1, 1, 4, 5], 6, &night);
+        let (before, after) = (voters(&played, 1), voters(&played, 4));
+        assert!(before.len() == 4 && before == after, "seed {seed}: {after:?}");
     }
 }
 

@@ -37,7 +37,7 @@ pub use crate::transfer::Download;
 pub use crate::types::address_scope::Scope;
 pub use crate::types::anchor::{
     Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, Floor, Nonce, Order, PastFloor, Phase,
-    Proof, Resignation, Tier, Trail, Vote, Voter, Voters, Warrant, WarrantError,
+    Proof, Resignation, Stewardship, Tier, Trail, Vote, Voter, Voters, Warrant, WarrantError,
 };
 pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use crate::types::charter::uploads::Encoding;

@@ -273,8 +273,7 @@ fn a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved() {
     drop(first);
     swarmstep_node::disk::withdraw_claim(&run.path("first")).unwrap();
     let mut first = run.start("first", "");
-    let _trainer = Training::join(&run, &first);
-    first.program.says("In step with the swarm");
+    first.program.says("waiting for a claim");
     run.attempt("export model.safetensors --dir first").assert_refused("so one may exist");
     assert!(run.succeed("export model.safetensors --dir first --newest").contains("a newer checkpoint may exist"));
     eventually("the claim", || run.attempt("claim --dir first").succeeded.then_some(()));

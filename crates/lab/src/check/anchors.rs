@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::Promise::Checkpoints;
 use super::quorums::{Quorums, quorum};
 use super::{Excuse, Findings, Gaps};
-use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
+use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name, Stewardship};
 
 /// So many voters must have stored a checkpoint before it becomes the floor, or all if there are fewer.
 const FLOOR_COPIES: usize = 3;
@@ -74,7 +74,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
         let mut faults = log.faults(history, gaps, line.t, anchor);
         let epoch = history.seal(anchor.head).map_or(0, |head| head.sealed.epoch);
         if first.anchor != anchor.anchor {
-            match log.may_fork(first_s, [first, anchor]) {
+            match log.may_fork(history, first_s, line.t, [first, anchor]) {
                 true => {
                     forks.0.insert(anchor.era, Fork { at_s: line.t, shared_until_s: first_s });
                     let old = log.voters.iter().filter(|(_, voter)| !voter.restores_s.is_empty());
@@ -139,6 +139,11 @@ impl<'a> Log<'a> {
             let votes = last.voters.iter().filter(|(name, _)| anchor.signers.contains(name)).count();
             faults.push(format!("has the votes of only {votes} of {voters} voters"));
         }
+        // Only lists from version 3003 on have another stewardship.
+        let is_ordered = history.warrants(t).any(|(_, it)| it.era == last.era && it.voters == last.voters);
+        if last.stewardship != Stewardship::Warrants && anchor.voters.len() < 4 && !is_ordered {
+            faults.push(format!("leaves only {} of {voters} voters", anchor.voters.len()));
+        }
         if !history.descends(anchor.floor, last.floor) {
             faults.push("has a floor that does not descend from the last one".into());
         }
@@ -174,11 +179,15 @@ impl<'a> Log<'a> {
 
     /// Whether every voter that the rivals' signers must share may have forgotten its vote, and one did so by an old disk. A
     /// wiped voter knows that it has forgotten, so its vote counts only where all vote.
-    fn may_fork(&self, first_s: f64, rivals: [&Anchored; 2]) -> bool {
+    fn may_fork(&self, history: &History, first_s: f64, t: f64, rivals: [&Anchored; 2]) -> bool {
         let (from_s, voters): (_, Vec<&Name>) = match self.before(rivals[0], 1) {
             Some((at_s, last)) => (at_s, last.voters.iter().map(|(name, _)| name).collect()),
             None => (f64::MIN, rivals[0].signers.iter().collect()),
         };
+        // One that could decide alone has no vote on an old disk, unless the organiser has vouched for that.
+        if voters.len() < 3 && history.warrants(t).next().is_none() && history.orders(t).next().is_none() {
+            return false;
+        }
         let is_old = |voter: &Voter| voter.restores_s.iter().any(|(at_s, to_s)| *at_s >= from_s && *to_s <= first_s);
         let have_all_voted = rivals.iter().any(|rival| rival.signers.len() == voters.len());
         let is_empty = |voter: &Voter| have_all_voted && voter.was_wiped;

@@ -345,10 +345,6 @@ impl<'a> Swarm<'a> {
                 || format!("{} peers have no quorum to save this; {}", able.len(), self.absent_voters(&able));
             return findings.excuse(excuse, t, None, epoch, evidence);
         }
-        if !lacks_quorum && self.holdings.await_claim(&able) {
-            let evidence = || format!("{} peers have a voter that has restarted, and seats no third", able.len());
-            return findings.excuse(Excuse::AwaitsClaim, t, None, epoch, evidence);
-        }
         if !lacks_quorum && self.holdings.lack_backed(&able) {
             let evidence = || format!("{} peers lack backed epochs, and so may not save this", able.len());
             return findings.excuse(Excuse::NoBackedState, t, None, epoch, evidence);

@@ -24,8 +24,6 @@ pub enum Excuse {
     NoAddress,
     /// Peers train and save nothing, since too many voters were killed, are asleep or cut off, or were wiped.
     VotersAway,
-    /// Peers train and save nothing, since the only voter or the steward of two has restarted, and nobody has claimed it.
-    AwaitsClaim,
     /// A checkpoint was called saved within seconds of the loss of one of its three copies.
     CopyJustLost,
     /// A saved checkpoint is not in the final history, by the organiser's order.
@@ -60,11 +58,10 @@ impl Excuse {
             Self::NewcomerShutOut => KnownIssue("LATE 1"),
             Self::NextEpoch => KnownIssue("LATE 14"),
             Self::VotersNotReplaced => KnownIssue("HANG 4"),
-            Self::AwaitsClaim => KnownIssue("HANG 420"),
-            Self::Forked | Self::ConfirmedUnaware => KnownIssue("LOST 7"),
             Self::CannotMark => KnownIssue("LIMIT 570"),
             Self::CopyJustLost => KnownIssue("CHECK 2"),
             Self::NoState | Self::NoBackedState => Proof("LIMIT 1"),
+            Self::Forked | Self::ConfirmedUnaware => KnownIssue("LIMIT 2"),
             Self::NoQuorum | Self::VotersAway => Proof("LIMIT 3"),
             Self::ThinLink => Proof("LIMIT 4"),
             Self::NoAddress => Proof("LIMIT 5"),

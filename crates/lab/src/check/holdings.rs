@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use super::backing::MAX_GIVEN_UP;
 use super::quorums::Quorums;
 use super::writes::Writes;
-use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
+use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name, Stewardship};
 use crate::scenario::Deed;
 
 /// Voters who quit must hand over if nothing else has gone wrong for so long before and after the last anchor.
@@ -25,7 +25,7 @@ pub(super) struct Holding {
     /// Whether its process has been backed by a quorum at some time.
     has_had_quorum: bool,
     /// Whether it has restarted without a token, and has since neither been backed among three voters nor been given an order.
-    is_in_doubt: bool,
+    is_unvouched: bool,
     /// Whether it has been the only voter, or the steward of two, since there were last three.
     could_go_on_alone: bool,
     /// Whether its disk is full or hangs.
@@ -47,6 +47,10 @@ impl Holding {
 
     pub fn is_running(&self) -> bool {
         self.is_online() && self.at.is_some()
+    }
+
+    fn awaits_claim(&self) -> bool {
+        self.could_go_on_alone && self.is_unvouched
     }
 
     /// Whether the organiser, who is in no partition, can hand it an order.
@@ -116,12 +120,22 @@ impl<'a> Holdings<'a> {
                 self.newest_at_s = line.t;
                 self.has_had_three |= anchor.voters.len() >= 3 || line.peer.is_none();
                 self.peers.values_mut().for_each(|peer| peer.has_stayed = peer.is_online());
+                let is_only_peer = self.peers.len() == 1;
                 for (name, peer) in &mut self.peers {
-                    peer.is_in_doubt &= !(line.peer.is_none() && peer.can_be_ordered(false));
+                    peer.is_unvouched &= !(line.peer.is_none() && peer.can_be_ordered(is_only_peer));
+                    // One that votes alone and is backed has had its token.
+                    peer.is_unvouched &=
+                        !(peer.could_go_on_alone && peer.has_had_quorum && anchor.signers.contains(name));
                     let is_of_few = anchor.voters.len() < 3 && anchor.voters.iter().any(|voter| voter.0 == **name);
                     let is_enough = anchor.voters.len() == 1 || self.history.steward() == Some(name);
                     peer.could_go_on_alone =
                         is_of_few && (peer.could_go_on_alone || is_enough || anchor.signers == [(*name).clone()]);
+                }
+            }
+            Entry::Warranted(warrant) => {
+                let is_only_peer = self.peers.len() == 1;
+                for (name, peer) in &mut self.peers {
+                    peer.is_unvouched &= !(warrant.signers.contains(name) && peer.can_be_ordered(is_only_peer));
                 }
             }
             Entry::Doing { .. } | Entry::Offered(_) => return,
@@ -133,16 +147,16 @@ impl<'a> Holdings<'a> {
         let Some(name) = &line.peer else { return };
         let (is_only_peer, are_three) = (self.peers.len() == 1, self.newest().is_some_and(|it| it.voters.len() >= 3));
         let peer = self.peers.entry(name).or_insert_with(|| Holding { exit: Some(Exit::End), ..Holding::default() });
-        peer.is_in_doubt = match line.entry {
+        peer.is_unvouched = match line.entry {
             // Its machine keeps a token only while the voters are few, and may not have heard that they are so again.
-            Entry::Online if matches!(peer.exit, Some(Exit::Quit | Exit::Kill)) => {
-                peer.is_in_doubt || self.has_had_three
+            Entry::Online if matches!(peer.exit, Some(Exit::Quit | Exit::Kill | Exit::Corrupt | Exit::Tear)) => {
+                peer.is_unvouched || self.has_had_three
             }
-            Entry::Online => peer.is_in_doubt || !matches!(peer.exit, Some(Exit::Sleep | Exit::End)),
+            Entry::Online => peer.is_unvouched || !matches!(peer.exit, Some(Exit::Sleep | Exit::End)),
             Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } => {
-                peer.is_in_doubt && !(backed && are_three)
+                peer.is_unvouched && !(backed && are_three)
             }
-            _ => peer.is_in_doubt,
+            _ => peer.is_unvouched,
         };
         peer.has_had_quorum = match line.entry {
             Entry::Online => peer.has_had_quorum && peer.exit == Some(Exit::Sleep),
@@ -227,10 +241,16 @@ impl<'a> Holdings<'a> {
             || before.into_iter().chain([newest]).any(|anchor| !self.can_vote(peers, anchor))
     }
 
-    /// The newest anchor's voters that are not among these peers, and have left in good order or lost their keys.
+    /// The newest anchor's voters that are not among these peers, and have left in good order or lost their keys. Beside
+    /// a pinned steward those who leave keep their places, or the steward's old disk could save with others.
     pub fn unreplaced_voters(&self, peers: &[&Name]) -> Vec<&'a Name> {
-        let has_quit =
-            |name| !peers.contains(&name) && self.peers.get(name).is_some_and(|it| it.exit == Some(Exit::Quit));
+        let keeps_place = |name: &Name| {
+            self.newest().is_some_and(|it| matches!(&it.stewardship, Stewardship::Pinned(steward) if steward != name))
+        };
+        let has_quit = |name| {
+            let exit = self.peers.get(name).and_then(|it| it.exit);
+            !peers.contains(&name) && exit == Some(Exit::Quit) && !keeps_place(name)
+        };
         let voters = self.newest().into_iter().flat_map(|anchor| &anchor.voters);
         voters.filter(|voter| has_quit(&voter.0) || !self.keys.is_alive(voter)).map(|(name, _)| name).collect()
     }
@@ -248,11 +268,6 @@ impl<'a> Holdings<'a> {
             && self.troubles_s.iter().all(|at_s| (at_s - self.newest_at_s).abs() > UNTROUBLED_S)
     }
 
-    /// Whether one of these keeps the voters too few to save, since it may have gone on alone before it restarted.
-    pub fn await_claim(&self, members: &[&Name]) -> bool {
-        members.iter().filter_map(|name| self.peers.get(name)).any(|peer| peer.could_go_on_alone && peer.is_in_doubt)
-    }
-
     /// Whether only a full disk may be keeping this peer from voting.
     pub fn is_full_voter(&self, name: &Name) -> bool {
         let mut anchors = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
@@ -266,17 +281,17 @@ impl<'a> Holdings<'a> {
         let present = self.present_voters(peers, anchor);
         let remembers = |name: &Name| present.get(name) == Some(&true);
         let quorums = Quorums::after(anchor, self.history, &self.keys, self.t);
-        // A steward that has had no quorum since its start may be on an old disk, and one that is alone has nobody to name.
-        let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && peers.len() > 1;
+        // A steward that has had no quorum since its start may be on an old disk, and it names three voters or more.
+        let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && peers.len() >= 3;
         (present.len() == anchor.voters.len() && !quorums.are_blocked_by(|name| !remembers(name)))
             || quorums.with_steward_if(can_sign).suffice(remembers)
     }
 
-    /// An anchor's voters that are among these peers and can write, and whether each has the vote file that is listed.
+    /// An anchor's voters that are among these peers, can write and await no claim, and whether each has the vote file that is listed.
     fn present_voters(&self, peers: &[&Name], anchor: &'a Anchored) -> BTreeMap<&'a Name, bool> {
         let has_file = |listed @ (name, id): &'a (Name, u64)| {
             let is_here = peers.contains(&name) && self.keys.is_alive(listed);
-            let voter = self.peers.get(name).filter(|voter| !voter.is_full && is_here)?;
+            let voter = self.peers.get(name).filter(|voter| !voter.is_full && !voter.awaits_claim() && is_here)?;
             // One that has room and has not said which file it has is not thereby absent.
             Some((name, voter.vote_file.is_none_or(|own| own == *id)))
         };

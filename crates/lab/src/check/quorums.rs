@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::record::{Anchored, History, Keys, Name, Warranted};
+use crate::record::{Anchored, History, Keys, Name, Stewardship, Warranted};
 
 /// The steward counts for so many voters or fewer.
 const MAX_STEWARDED: usize = 7;
@@ -27,6 +27,8 @@ pub(super) struct Quorums<'a> {
     voters: &'a [(Name, u64)],
     /// If it is one of these voters, and they are few enough.
     steward: Option<&'a Name>,
+    /// The voter without which no set counts.
+    pinned: Option<&'a Name>,
     /// How many it takes with the steward.
     stewarded: fn(usize) -> usize,
     warrants: Vec<&'a Warranted>,
@@ -37,9 +39,11 @@ impl<'a> Quorums<'a> {
     pub fn after(anchor: &'a Anchored, history: &History<'a>, keys: &Keys, t: f64) -> Self {
         let voters = &anchor.voters[..];
         let is_listed = |name: &&Name| voters.iter().any(|voter| voter.0 == **name && keys.is_first(voter));
-        let steward = history.steward().filter(is_listed).filter(|_| voters.len() <= MAX_STEWARDED);
+        let may_sign = anchor.stewardship == Stewardship::Warrants && voters.len() <= MAX_STEWARDED;
+        let steward = history.steward().filter(is_listed).filter(|_| may_sign);
+        let pinned = if let Stewardship::Pinned(name) = &anchor.stewardship { Some(name) } else { None };
         let warrants = history.warrants(t).map(|(_, it)| it).filter(|it| it.era == anchor.era && it.voters == voters);
-        Self { voters, steward, stewarded: with_steward, warrants: warrants.collect() }
+        Self { voters, steward, pinned, stewarded: with_steward, warrants: warrants.collect() }
     }
 
     /// The same, but the steward counts only if it `can_sign`, and would.
@@ -55,9 +59,10 @@ impl<'a> Quorums<'a> {
         self.suffice_unwarranted(self.stewarded, &included) || self.warrants.iter().any(is_met)
     }
 
-    /// Whether they include a member of every quorum, and of every set that the steward could make one.
+    /// Whether they include a member of every quorum, and of every set that the steward could make one. A pinned steward
+    /// may have been the only signer of a warrant.
     pub fn are_blocked_by(&self, included: impl Fn(&Name) -> bool) -> bool {
-        !self.suffice_unwarranted(with_steward, |name| !included(name))
+        self.pinned.map_or_else(|| !self.suffice_unwarranted(with_steward, |name| !included(name)), &included)
     }
 
     fn suffice_unwarranted(&self, stewarded: fn(usize) -> usize, included: impl Fn(&Name) -> bool) -> bool {
@@ -65,5 +70,6 @@ impl<'a> Quorums<'a> {
         let names = BTreeSet::from_iter(self.voters.iter().map(|(name, _)| name));
         let needed = if self.steward.is_some_and(&included) { stewarded } else { quorum };
         names.into_iter().filter(|name| included(name)).count() >= needed(self.voters.len())
+            && self.pinned.is_none_or(&included)
     }
 }

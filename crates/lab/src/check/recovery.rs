@@ -16,8 +16,6 @@ pub enum Limit {
     NoQuorum,
     /// The best state of the peers that are online is over 100 updates short of the backed epoch.
     NoBackedState,
-    /// Three peers are online, and the only voter or the steward of two has restarted.
-    AwaitsClaim,
 }
 
 /// The limit that the swarm is at, at the end of a merged record of a run that is still going on.
@@ -33,9 +31,7 @@ pub fn limit_reached(lines: &[Line]) -> Option<Limit> {
         Some(Limit::NoState)
     } else if holdings.lack_quorum(&online) {
         Some(Limit::NoQuorum)
-    } else if holdings.lack_backed(&online) {
-        Some(Limit::NoBackedState)
     } else {
-        (online.len() >= 3 && holdings.await_claim(&online)).then_some(Limit::AwaitsClaim)
+        holdings.lack_backed(&online).then_some(Limit::NoBackedState)
     }
 }

@@ -141,7 +141,8 @@ fn judge_voters(history: &History, keys: &Keys, ending: &[&Name]) -> Result<(), 
     let Some(anchor) = newest(history, f64::MAX) else { return Ok(()) };
     let present = anchor.voters.iter().filter(|voter| ending.contains(&&voter.0) && keys.is_alive(voter)).count();
     let (voters, online) = (anchor.voters.len(), ending.len());
-    let joining = online.min(MAX_VOTERS) - present;
+    // A sole voter seats no second until there is a third.
+    let joining = if (voters, present, online) == (1, 1, 2) { 0 } else { online.min(MAX_VOTERS) - present };
     let leaving = (voters - present).saturating_sub(MIN_VOTERS.saturating_sub(online));
     match HANDOVER_SHARE * joining.max(leaving) < voters {
         true => Ok(()),

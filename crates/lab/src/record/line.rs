@@ -207,8 +207,24 @@ pub struct Anchored {
     pub rollback: u64,
     /// Who votes on the next anchor, each with the id of its vote file.
     pub voters: Vec<(Name, u64)>,
+    /// The steward's part among those.
+    #[serde(default)]
+    pub stewardship: Stewardship,
     /// Who voted for it. Nobody does for the organiser's.
     pub signers: Vec<Name>,
+}
+
+/// See [`Anchored::stewardship`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stewardship {
+    /// It may sign warrants, if it is one of seven voters or fewer.
+    #[default]
+    Warrants,
+    /// It is a voter like any other.
+    Ordinary,
+    /// Every quorum must include this voter.
+    Pinned(Name),
 }
 
 /// The fields of a `warranted` line.

@@ -18,7 +18,9 @@ pub use digest::Digest;
 pub use file::{ReadError, read, write};
 pub use history::{History, Known};
 pub use keys::Keys;
-pub use line::{Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Wait, Warranted};
+pub use line::{
+    Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Stewardship, Wait, Warranted,
+};
 pub use listing::Listing;
 pub use merge::Merger;
 pub(crate) use resets::Resets;

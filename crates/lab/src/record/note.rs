@@ -2,7 +2,7 @@
 
 use swarmstep_protocol::{self as protocol, AnchorBody, Charter, Contribution, Note, PeerKey, Seal, Voters};
 
-use super::{Anchored, Entry, Listing, Name, Offered, Sealed, Span, Wait};
+use super::{Anchored, Entry, Listing, Name, Offered, Sealed, Span, Stewardship, Wait};
 use crate::scenario::Activity;
 
 impl Entry {
@@ -59,6 +59,11 @@ impl Entry {
             floor: body.floor.rank.seal.into(),
             rollback: body.rollback,
             voters: voters.list().iter().map(|voter| (name_of(&voter.peer), voter.file.0)).collect(),
+            stewardship: match voters.stewardship() {
+                swarmstep_protocol::Stewardship::Warrants => Stewardship::Warrants,
+                swarmstep_protocol::Stewardship::Ordinary => Stewardship::Ordinary,
+                swarmstep_protocol::Stewardship::Pinned(peer) => Stewardship::Pinned(name_of(&peer)),
+            },
             signers: signers.iter().map(name_of).collect(),
         }))
     }

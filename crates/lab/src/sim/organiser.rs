@@ -208,6 +208,11 @@ impl World<'_> {
         if is_overruled || self.within_reach().any(|(_, peer)| peer.snapshot().has_conflict) {
             return None;
         }
+        // A voter that awaits a claim takes a warrant only from the command, which turns to an order if it has no effect.
+        let awaits_claim = |(_, peer): &(&Machine, &Peer)| peer.awaits_claim();
+        if self.within_reach().filter(awaits_claim).count() > self.dialable().filter(awaits_claim).count() {
+            return None;
+        }
         let states = self.states().into_iter().map(|seal| (log.newest().tier(&seal), seal.rank()));
         let mut warrant = warrant_for(log, &self.candidates(), states, is_forced).ok()?;
         warrant.id = self.organiser.next_id();

@@ -93,7 +93,7 @@ pub fn while_idle<T>(
     Ok(Some(work()))
 }
 
-/// Lets the folder's next start seat more voters, on its user's word that no later copy has run. False if it needs no such
+/// Lets the folder's next start vote, on its user's word that no later copy has run. False if it needs no such
 /// word, since it is not one of fewer than three voters.
 pub fn vouch(folder: &Path) -> Result<bool, FolderError> {
     let _lock = lock(folder, folder.join(IDENTITY_FILE).exists())?;

@@ -174,6 +174,7 @@ fn split_record(log: &[u8]) -> Option<(&[u8], &[u8])> {
 /// for a torn one, and cut the log off there or vote as a new peer.
 fn raise_format_for<'a>(folder: &Path, records: impl IntoIterator<Item = &'a Anchor>) -> Result<(), FolderError> {
     let needed = |it: &Anchor| match &it.proof {
+        _ if it.body.states_stewardship() => Some(8),
         Proof::Charter | Proof::Organiser(_) | Proof::Votes(_) | Proof::Founder(_) | Proof::Overruled(_) => None,
         Proof::Amendments(amendments) => Some(amendments.folder_format()),
         Proof::OrderUnder { .. } | Proof::Job(_) => Some(8),

@@ -312,7 +312,7 @@ impl Driver {
             self.peer.handle(now, Event::Leave);
             self.perform_actions();
         }
-        if self.peer.is_in_doubt() && now - self.looked_for_claim_at >= LOOK_FOR_CLAIM_EVERY {
+        if self.peer.awaits_claim() && now - self.looked_for_claim_at >= LOOK_FOR_CLAIM_EVERY {
             self.looked_for_claim_at = now;
             self.storage.files.submit(storage::Task::LookForClaim);
         }

@@ -22,7 +22,6 @@ pub(super) struct Present {
     pub phase: Phase,
     pub trains: bool,
     pub is_in_touch: bool,
-    pub rests_on_doubt: bool,
     pub finish: Option<Finish>,
     pub waits_for: Option<Wait>,
     pub swarm_epoch: u64,
@@ -95,7 +94,7 @@ impl Board {
         let Some((present, ledger)) = self.lock().clone() else { return Status::default() };
         let (past, announced) = (ledger.status(), self.backing().announced().cloned());
         let epoch = announced.as_ref().map(|seal| seal.epoch.0);
-        let backed_epoch = announced.and_then(|seal| self.backed_up_to(&seal)).filter(|_| !present.rests_on_doubt);
+        let backed_epoch = announced.and_then(|seal| self.backed_up_to(&seal));
         let is_behind = self.backing().knows_of_later_save();
         let drops = present.batches_dropped + *self.trainers_drops();
         let reasons = DropReason::ALL.into_iter().filter(|&reason| drops[reason] > 0);

@@ -281,10 +281,8 @@ pub enum Warning {
         /// The newest of them.
         epoch: u64,
     },
-    /// It has restarted as one of fewer than three voters, and seats no more until its folder is claimed.
+    /// It could have gone on alone before its machine restarted, and has no vote until its folder is claimed.
     AwaitsClaim,
-    /// Another peer [awaits a claim](Self::AwaitsClaim), so this one cannot learn what has been saved.
-    VoterInDoubt,
     /// It has slept, and no quorum has said since that the run is still over.
     EndUnconfirmed,
     /// It has lately met a peer whose anchors conflict with its own.
@@ -420,18 +418,15 @@ impl fmt::Display for Warning {
                  can run swarmstep recover",
                 match present < needed {
                     true => "Start the absent ones, or check this machine's connection",
-                    false => "Check that they still run, that one peer can be dialled, and that their disks have room",
+                    false => "Check that the first peer is one of them, that they still run, that one peer can be dialled, \
+                              and that their disks have room",
                 }
             ),
             Self::AwaitsClaim => f.write_str(
-                "no checkpoint can be saved yet, and no loop is told backed or ended, as this peer has restarted with \
-                 fewer than three voters and cannot tell whether its disk is an old one. If it has not gone back to a \
-                 snapshot or a backup, leave it running and run swarmstep claim --dir with its folder. Or the \
-                 organiser can run swarmstep recover --force. Training goes on meanwhile",
-            ),
-            Self::VoterInDoubt => f.write_str(
-                "no loop is told backed or ended yet, as the only voter, or the first peer among two, has restarted and \
-                 cannot tell whether its disk is an old one: ask the organiser to run swarmstep claim on its folder",
+                "this peer has no vote, as its machine has restarted while the run has fewer than three voters, and \
+                 nobody can tell whether its disk is an old one. If that has not gone back to a snapshot or a backup, \
+                 leave the peer running and run swarmstep claim --dir with its folder. A run that has had three machines \
+                 online together needs no claim",
             ),
             Self::EndUnconfirmed => f.write_str(
                 "the run had ended, but may have been resumed while this machine slept, so this peer waits for a quorum \

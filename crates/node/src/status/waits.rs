@@ -34,6 +34,18 @@ pub enum Wait {
         /// Whether it stops waiting after a minute.
         goes_on: bool,
     },
+    /// A voter that could have gone on alone is on a machine that has restarted, and its folder has yet to be claimed.
+    Claim {
+        /// Whether that is this peer.
+        is_own: bool,
+        /// Whether it stops waiting after a minute.
+        goes_on: bool,
+    },
+    /// The first peer is pinned, so that every quorum needs it, and it is not in reach with its vote.
+    Steward {
+        /// Whether it stops waiting after a minute.
+        goes_on: bool,
+    },
     /// It has just started, and too few of those in reach are voters.
     Quorum {
         /// The voters in reach who have their vote files.
@@ -88,6 +100,10 @@ pub enum Wait {
 
 impl Wait {
     pub(super) fn of(peer: &Peer, snapshot: &Snapshot, charter: &Charter) -> Option<Self> {
+        let goes_on = charter.go_on_alone;
+        if snapshot.awaits_claim && snapshot.is_held_back {
+            return Some(Self::Claim { is_own: true, goes_on });
+        }
         let Some(wait) = snapshot.assurance.waits else {
             let wait = match snapshot.round {
                 Some(round) => round.seated.then_some(Self::Votes),
@@ -95,9 +111,10 @@ impl Wait {
             };
             return wait.filter(|_| snapshot.is_held_back);
         };
-        let goes_on = charter.go_on_alone;
         Some(match wait {
             protocol::Wait::Quorum { .. } if peer.is_unclaimed() => Self::Copied { goes_on },
+            protocol::Wait::Quorum { .. } if peer.is_beside_unclaimed_voter() => Self::Claim { is_own: false, goes_on },
+            protocol::Wait::Quorum { .. } if peer.lacks_pinned_steward() => Self::Steward { goes_on },
             protocol::Wait::Quorum { .. } if peer.anchors().id() == AnchorId::default() => Self::FirstPeer { goes_on },
             protocol::Wait::Quorum { present, needed, voters } => Self::Quorum { present, needed, voters, goes_on },
             protocol::Wait::State { epoch } => Self::State { epoch: epoch.0 },
@@ -171,6 +188,20 @@ impl fmt::Display for Wait {
                  after a move, stop this peer and run swarmstep claim --dir with its folder. Never claim a backup, or a \
                  copy that was left behind: if the voters are gone for good, {RECOVER}"
             ),
+            Self::Claim { is_own: true, .. } => f.write_str(
+                "waiting for a claim, as this machine has restarted while the run has fewer than three voters: if its \
+                 disk has not gone back to a snapshot or a backup, leave this peer running and run swarmstep claim \
+                 --dir with its folder",
+            ),
+            Self::Claim { is_own: false, .. } => f.write_str(
+                "waiting for the first peer, which has restarted while the run has fewer than three voters, and has no \
+                 vote: ask the organiser to run swarmstep claim on its folder, or to see that its disk has room",
+            ),
+            Self::Steward { .. } => write!(
+                f,
+                "waiting for the run's first peer, as it alone knows what was saved while few were online: ask the \
+                 organiser to start it, or check this machine's connection. If its folder is lost, {RECOVER} --force"
+            ),
             Self::Quorum { present, needed, voters, .. } => write!(
                 f,
                 "waiting for a quorum, as the voters in reach cannot know what the run has saved: it takes {needed} of the \
@@ -230,7 +261,11 @@ impl fmt::Display for Wait {
             ),
         }?;
         match self {
-            Self::FirstPeer { goes_on: true } | Self::Copied { goes_on: true } | Self::Quorum { goes_on: true, .. } => {
+            Self::FirstPeer { goes_on: true }
+            | Self::Copied { goes_on: true }
+            | Self::Claim { goes_on: true, .. }
+            | Self::Steward { goes_on: true }
+            | Self::Quorum { goes_on: true, .. } => {
                 f.write_str(". After a minute this peer goes on all the same, unbacked")
             }
             _ => Ok(()),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Activity, Assurance, Charter, HOLDERS_TO_SAVE, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
+    Activity, Assurance, Charter, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
 };
 use swarmstep_tensor::Stage;
 use tracing::warn;
@@ -346,7 +346,6 @@ impl Watcher {
             epochs_left,
             time_left_s: epochs_left.zip(self.rhythm.usual()).map(|(epochs, each)| epochs as f64 * each.as_secs_f64()),
             is_in_touch: peer.is_in_touch,
-            rests_on_doubt: peer.rests_on_doubt,
             finish: peer.finish,
             swarm_epoch: peer.tip.epoch.0,
             batches_dropped: peer.batches_dropped,
@@ -407,14 +406,8 @@ impl Watcher {
             // Also for a user who shows no progress and asks for no status.
             warn!("{warning}");
         }
-        // Fewer peers could save nothing anyway.
-        let are_enough = peer.round.is_some_and(|round| round.heads as usize >= HOLDERS_TO_SAVE);
-        let claim = (peer.is_in_doubt && (are_enough || self.present.warnings.contains(&Some(Warning::AwaitsClaim))))
-            .then_some(Warning::AwaitsClaim);
-        let doubt = if peer.is_in_doubt { Warning::AwaitsClaim } else { Warning::VoterInDoubt };
-        let claim = claim
-            .or(peer.has_met_doubt.then_some(doubt))
-            .or(peer.is_end_unconfirmed.then_some(Warning::EndUnconfirmed));
+        let claim = peer.awaits_claim.then_some(Warning::AwaitsClaim);
+        let claim = claim.or(peer.is_end_unconfirmed.then_some(Warning::EndUnconfirmed));
         if let Some(warning) = claim.filter(|_| !self.present.warnings.contains(&claim)) {
             warn!("{warning}");
         }

@@ -195,6 +195,11 @@ impl Survey {
         self.anchors.voters().list().iter().filter(|voter| self.passes.knows_revoked(voter.invitation)).count()
     }
 
+    /// Whether the other voters are a quorum.
+    pub fn is_quorum_unrevoked(&self) -> bool {
+        self.anchors.voters().are_quorum(|voter| !self.passes.knows_revoked(voter.invitation))
+    }
+
     /// Where the peers in reach can be dialled.
     pub fn addresses_in_reach(&self) -> impl Iterator<Item = SocketAddr> {
         self.sources.values().filter_map(|source| source.address)
@@ -245,7 +250,7 @@ impl Survey {
             !has_voted_on && voters.get(&peer.key).is_some_and(|voter| Some(voter.file) == file)
         });
         let witnesses = BTreeSet::from_iter(witnesses.map(|(peer, _)| peer.key));
-        !self.has_conflict && witnesses.len() >= voters.quorum()
+        !self.has_conflict && voters.are_quorum(|voter| witnesses.contains(&voter.peer))
     }
 
     /// For each voter that could have gone on by itself, whether it says that it has not, if it has answered. Its disk may be

@@ -147,9 +147,10 @@ pub(crate) fn needs_new_infos(cx: &Context, leader: &RoundLeader, plan: &Plan, u
 /// It does come while one that can be dialled is running. No other member's roll can hide that one, whatever guests it invents.
 pub(crate) fn guests_bring_quorum(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
     let (voters, is_seated) = (cx.anchors.voters(), |info: &PeerInfo| plan.seat_of(info.contact.id).is_some());
-    let count = |counts: &dyn Fn(&PeerInfo) -> bool| {
+    let are_quorum = |counts: &dyn Fn(&PeerInfo) -> bool| {
         let keys = leader.register.present().filter(|info| counts(info)).map(|info| info.contact.id.key);
-        keys.filter(|key| voters.get(key).is_some()).collect::<BTreeSet<_>>().len()
+        let keys = BTreeSet::from_iter(keys);
+        voters.are_quorum(|voter| keys.contains(&voter.peer))
     };
     let sums = |info: &PeerInfo| info.started.is_none() && info.contact.address.is_some() && is_seated(info);
     leader.age(cx) > YOUNG
@@ -157,8 +158,8 @@ pub(crate) fn guests_bring_quorum(cx: &Context, leader: &RoundLeader, plan: &Pla
         && is_gathered(cx, leader, plan)
         && leader.register.present().any(|info| info.started.is_some() && is_seated(info))
         && !leader.register.present().any(sums)
-        && count(&is_seated) < voters.quorum()
-        && count(&|_| true) >= voters.quorum()
+        && !are_quorum(&is_seated)
+        && are_quorum(&|_| true)
 }
 
 /// Whether the round should begin again because nobody can call on its leader, and a member has since become dialable.

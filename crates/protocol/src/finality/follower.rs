@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-use super::doubt::{self, Doubt};
+use super::own_disk::OwnDisk;
 use super::steward::{self, Steward};
 use super::vote_writer::FileWriter;
-use super::{Position, resignations};
+use super::{Position, resignations, succession};
 use crate::runtime::context::Context;
 use crate::runtime::recent_rounds::Rounds;
 use crate::runtime::report_timer::ReportTimer;
@@ -69,7 +69,7 @@ pub(super) struct Follower {
     /// Its ballot when it began on this anchor, and when that was.
     began: (Ballot, Time),
     steward: Steward,
-    pub doubt: Doubt,
+    pub disk: OwnDisk,
 }
 
 impl Follower {
@@ -83,7 +83,7 @@ impl Follower {
             proposed_floor: None,
             began,
             steward: Steward::default(),
-            doubt: Doubt::new(is_claimed),
+            disk: OwnDisk::new(is_claimed),
         }
     }
 
@@ -136,9 +136,10 @@ impl Follower {
 
     pub fn advance(&mut self, cx: &mut Context, position: &Position, rounds: &Rounds, file: &mut FileWriter) {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
-        self.doubt.advance(cx, position);
-        let is_in_doubt = self.doubt.holds(cx);
-        self.steward.advance(cx, position, &self.doubt);
+        if position.replica.assurance.has_quorum {
+            self.disk.on_quorum(cx);
+        }
+        self.steward.advance(cx, position, self.disk.is_current);
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
         let is_next = cx.anchors.warrants().iter().any(|warrant| warrant.next.get(&cx.me.id.key).is_some());
         if listed.is_none() && !duties.is_nominee && !is_next || cx.invitation.is_none() {
@@ -173,15 +174,14 @@ impl Follower {
 
         let forgot = listed.is_some_and(|listed| listed.file != file.id());
         // The lost file may have had the only lock of a warrant's signers, and then even all the voters must not go on.
-        let may_have_decided = forgot && !cx.anchors.warrants().is_empty();
+        let may_have_decided = forgot && !cx.anchors.warrants().is_empty() || self.disk.awaits_claim(cx);
         let able = listed.is_some() && position.may_vote && !file.is_failing() && !may_have_decided;
         if let Some(next) = self.pending.as_ref().and_then(|proposal| proposal.body.voters.as_ref()) {
             let dropped = cx.anchors.voters().list().iter().filter(|voter| next.get(&voter.peer).is_none());
             dropped.for_each(|voter| cx.witnesses.call(cx.now, voter.peer));
         }
         self.pending.take_if(|proposal| {
-            let is_allowed = |next: &Voters| !is_in_doubt || doubt::allows(&cx.anchors, &cx.me.id.key, next);
-            let will_do = || proposal.body.voters.iter().all(is_allowed) && is_valid(cx, position, rounds, proposal);
+            let will_do = || is_valid(cx, position, rounds, proposal);
             able && file.votes_mut().prevote(proposal.ballot, &proposal.body, will_do)
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
@@ -231,9 +231,6 @@ impl Follower {
             resignations::tell(cx, leader, false);
             if is_unfit_for_fewer_voters(cx, position) {
                 cx.send_anchoring(leader, AnchorMessage::Testimony(position.testimony));
-            }
-            if is_in_doubt {
-                cx.send_anchoring(leader, AnchorMessage::InDoubt);
             }
             cx.send_anchoring(leader, AnchorMessage::Report(Box::new(report)));
         }
@@ -341,11 +338,13 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         // Only a voter's own resignation sets that aside.
         let resigned = |voter: &Voter| cx.resignations.has(&voter.peer) && next.get(&voter.peer).is_none();
         let unrevoked = old.unrevoked(&*cx.passes);
-        let steward = cx.charter.clauses.steward.filter(|_| old.list().iter().any(resigned));
-        let at_bedtime = steward.and_then(|it| unrevoked.left_with(&it, |it| stays(it) && !resigned(it), &consenting));
+        let dwindled = unrevoked.dwindle(cx.charter.clauses.steward, |it| stays(it) && !resigned(it), &consenting);
+        let dwindled = dwindled.filter(|_| old.list().iter().any(resigned) && !cx.charter.speaks_3003());
+        let mut lists = [unrevoked.succeed_without(resigned, stays, &consenting), dwindled].into_iter().flatten();
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
             && (log.shares_places_fairly(next) || !cx.charter.speaks_3001())
-            && [unrevoked.succeed_without(resigned, stays, &consenting), at_bedtime].contains(&Some(next.clone()))
+            && succession::is_lawful(cx, &round.plan, next)
+            && lists.any(|it| it.list() == next.list())
     };
     let is_warranted = |next: &Voters| log.warrants().iter().any(|warrant| warrant.next == *next);
     let next = log.next(&round.head, body.round, body.floor, body.voters.clone());

@@ -9,25 +9,25 @@
 //! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named, and
 //! [`reads`] ask the voters what is saved.
 //! Where too few are left, the organiser or the [`steward`] signs a [`Warrant`](crate::Warrant).
-//! A voter that could have gone on alone is in [`doubt`] after a start.
+//! A voter that could have gone on alone votes only once its [`own_disk`] has been vouched for.
 //! With no quorum in reach, peers that start go by a confirmation from fewer voters.
 
-mod doubt;
 mod follower;
 mod leader;
 #[cfg(test)]
 mod models;
 mod nonces;
+mod own_disk;
 mod reads;
 mod resignations;
 mod steward;
+mod succession;
 #[cfg(test)]
 mod tests;
 mod vote_writer;
 
 use std::sync::Arc;
 
-use self::doubt::DoubtedAnchors;
 use self::follower::Follower;
 pub(crate) use self::follower::likely_leaders;
 use self::leader::Leader;
@@ -71,7 +71,6 @@ pub(crate) struct Anchoring {
     pub rounds: Rounds,
     pub challenge: Challenge,
     pub reads: Reads,
-    pub doubted: DoubtedAnchors,
     file: FileWriter,
     follower: Follower,
     leader: Leader,
@@ -87,7 +86,6 @@ impl Anchoring {
             rounds,
             challenge,
             reads: Reads::default(),
-            doubted: DoubtedAnchors::default(),
             follower: Follower::new(cx, &file, is_claimed),
             leader: Leader::default(),
             file,
@@ -109,18 +107,18 @@ impl Anchoring {
         self.file.is_unclaimed()
     }
 
-    /// See [`doubt`].
-    pub fn is_in_doubt(&self, cx: &Context) -> bool {
-        self.follower.doubt.holds(cx)
+    /// See [`own_disk`].
+    pub fn awaits_claim(&self, cx: &Context) -> bool {
+        self.follower.disk.awaits_claim(cx)
     }
 
     pub fn on_claimed(&mut self) {
-        self.follower.doubt.on_claimed();
+        self.follower.disk.is_vouched = true;
     }
 
-    /// Whether a quorum has shown, since its start, that its disk is not an old one.
-    pub fn is_current(&self, cx: &Context) -> bool {
-        self.follower.doubt.is_current && !self.is_in_doubt(cx)
+    /// Whether its disk is known not to be an old one.
+    pub fn is_current(&self) -> bool {
+        self.follower.disk.is_current
     }
 
     /// This peer as a voter, if its invitation may vote and its file is on the disk.
@@ -133,12 +131,9 @@ impl Anchoring {
         self.file.votes().lock().is_some_and(|lock| cx.anchors.is_changed_by(lock))
     }
 
-    /// What it answers to a poll.
-    pub fn recollection(&self, cx: &Context) -> Recollection {
-        match self.is_in_doubt(cx) {
-            true => Recollection::in_doubt(self.file.id()),
-            false => cx.anchors.recollection(self.file.id(), self.file.votes().lock()),
-        }
+    /// What it answers to a poll, if it knows.
+    pub fn recollection(&self, cx: &Context) -> Option<Recollection> {
+        (!self.awaits_claim(cx)).then(|| cx.anchors.recollection(self.file.id(), self.file.votes().lock()))
     }
 
     /// The leader to which it reports, if it does.
@@ -201,8 +196,7 @@ impl Anchoring {
             self.follower.advance(cx, position, &self.rounds, &mut self.file);
             self.leader.advance(cx, position, &self.rounds)
         });
-        // Only a voter that a start would put in doubt needs its machine to remember that it was in none.
-        self.file.advance(cx, cx.anchors.could_have_gone_on_alone(cx.me.id.key) && self.follower.doubt.is_lifted);
+        self.file.advance(cx, self.follower.disk.deserves_token(cx));
         made
     }
 
@@ -212,21 +206,6 @@ impl Anchoring {
 
     pub fn on_nonce(&mut self, cx: &Context, from: PeerId, nonce: Nonce) {
         self.leader.nonces.enter(cx.now, from.key, nonce);
-    }
-
-    pub fn on_doubt(&mut self, cx: &Context, from: PeerId) {
-        self.leader.on_doubt(cx, from.key);
-        self.doubted.on_word(cx, from);
-    }
-
-    /// Whether the anchors that have just come `from` a peer, or from this one as leader, were made in doubt.
-    pub fn were_made_in_doubt(&mut self, cx: &Context, from: PeerId) -> bool {
-        if from == cx.me.id { self.leader.has_doubter() } else { self.doubted.take_word_of(from) }
-    }
-
-    /// Whether the newest anchor rests on the word of a voter in doubt.
-    pub fn rests_on_doubt(&self, cx: &Context) -> bool {
-        self.doubted.has_newest && !cx.anchors.voters().can_save()
     }
 
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call) {

@@ -47,8 +47,6 @@ pub(crate) struct Reads {
     pub answered: Option<(u64, Floor)>,
     /// The last answer to [`Self::ask_at_the_end`].
     pub at_the_end: Option<Floor>,
-    /// Whether the last answer to either was that a voter is in doubt.
-    pub has_met_doubt: bool,
 }
 
 impl Reads {
@@ -87,9 +85,6 @@ impl Reads {
                 Hop::Reader => self.answered = Some((theirs, floor)),
                 _ => cx.send_anchoring(from.into(), AnchorMessage::Read(theirs, Read::Answer(floor))),
             }
-            if hop == Hop::Reader {
-                self.has_met_doubt = floor == Floor::unknown();
-            }
         }
     }
 
@@ -116,10 +111,7 @@ impl Reads {
                 let (answered, recollection) = self.polled.get(&voter.peer)?;
                 (*answered >= number && !cx.passes.knows_revoked(voter.invitation)).then_some(*recollection)
             };
-            let is_in_doubt = |voter: &Voter| said(voter) == Some(Recollection::in_doubt(voter.file));
-            let voters = cx.anchors.voters();
-            let unknown = (!voters.can_save() && voters.list().iter().any(is_in_doubt)).then(Floor::unknown);
-            Some((number, cx.anchors.floor_by(said).or(unknown)?))
+            Some((number, cx.anchors.floor_by(said)?))
         })
     }
 

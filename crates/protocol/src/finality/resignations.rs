@@ -2,7 +2,7 @@
 //!
 //! A resignation casts no vote and makes no quorum smaller. It only lets the next handover drop a voter that is still in
 //! the roster. That handover takes a quorum like any anchor, so a voter that is leaving stays a moment to vote for it.
-//! If too few stay, the voters remain as they are, unless the steward stays. The list then follows the leavers down to two.
+//! If too few stay, the voters remain as they are, unless the steward stays. It is then pinned among four.
 //! One whose disk works again consents to vote. That brings on a handover that keeps it, and so voids its resignation.
 
 use swarmstep_tensor::Hash;

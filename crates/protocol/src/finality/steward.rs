@@ -1,11 +1,11 @@
 //! The steward: a peer that signs a [`Warrant`] when too few voters are left, so that a small swarm needs no organiser awake.
 //!
-//! Each of its warrants names it as a signer, so any two of them meet. It is no server: a quorum goes on without it.
+//! Each of its warrants names it as a signer, so any two of them meet. From version 3003 it signs none for more than three
+//! voters: among four it is [pinned](crate::Stewardship::Pinned) instead.
 
 use super::Position;
-use super::doubt::{self, Doubt};
 use crate::runtime::context::Context;
-use crate::types::anchor::log::{AnchorLog, Warrant};
+use crate::types::anchor::log::Warrant;
 use crate::types::anchor::voters::{Consent, Voter, Voters};
 use crate::types::ids::PeerKey;
 use crate::types::plan::Plan;
@@ -15,8 +15,7 @@ use crate::types::timing::SILENCE;
 /// What the charter's steward knows in one life. No other peer uses it.
 #[derive(Default)]
 pub(super) struct Steward {
-    /// Whether it has had a quorum since it started. Until then its disk may be an old one that has forgotten a warrant.
-    /// A quorum that it had in doubt counts only while the doubt keeps the voters too few to save.
+    /// See [`OwnDisk::is_current`](super::own_disk::OwnDisk::is_current). An old disk may have forgotten a warrant.
     is_current: bool,
     /// Those who its leader says would vote, and since when they have been the same.
     willing: Option<(Vec<Voter>, Time)>,
@@ -39,16 +38,15 @@ impl Steward {
     }
 
     /// Signs a warrant if those who are there need one, and have been the same for a moment.
-    pub fn advance(&mut self, cx: &mut Context, position: &Position, doubt: &Doubt) {
-        let (is_in_doubt, has_quorum) = (doubt.holds(cx), position.replica.assurance.has_quorum);
-        self.is_current = doubt.is_current || is_in_doubt && (self.is_current || has_quorum);
+    pub fn advance(&mut self, cx: &mut Context, position: &Position, is_current: bool) {
+        self.is_current = is_current;
         let (Some(consents), Some((willing, since))) = (self.consents.take(), &self.willing) else { return };
         // A fresh anchor shows that a quorum was there lately, unless a warrant made it.
         let is_stalled = cx.anchors.age(cx.now).is_none() || !cx.anchors.warrants().is_empty();
         if self.is_current
             && is_stalled
             && cx.since(*since) >= SILENCE
-            && let Some(draft) = needed_warrant(&cx.anchors, cx.me.id.key, willing, is_in_doubt)
+            && let Some(draft) = needed_warrant(cx, willing)
             && is_credible(cx, position.plan, willing, &consents)
         {
             let warrant = Warrant { signature: cx.signer.sign(&draft.digest()), ..draft };
@@ -84,21 +82,23 @@ fn is_credible(cx: &Context, plan: &Plan, willing: &[Voter], consents: &[Consent
     voters.unrevoked(&*cx.passes).list().iter().all(is_accounted_for) && willing.iter().all(is_genuine)
 }
 
-/// The warrant by which the `willing` become the voters, if `me` may sign it and they cannot go on without it. It names every
+/// The warrant by which the `willing` become the voters, if this peer may sign it and they cannot go on without it. It names every
 /// voter among them as a signer, since each that it could do without makes up for one old disk.
-fn needed_warrant(log: &AnchorLog, me: PeerKey, willing: &[Voter], is_in_doubt: bool) -> Option<Warrant> {
+fn needed_warrant(cx: &Context, willing: &[Voter]) -> Option<Warrant> {
+    let (log, me) = (&cx.anchors, cx.me.id.key);
     let is_signer = |peer: &PeerKey| log.voters().get(peer).is_some_and(|voter| willing.contains(voter));
     let signers = Vec::from_iter(log.voters().list().iter().map(|voter| voter.peer).filter(is_signer));
     let mut candidates = willing.to_vec();
     candidates.sort_by_key(|voter| (voter.peer != me, !is_signer(&voter.peer)));
-    let is_allowed = |next: &Voters| log.shares_places_fairly(next) && (!is_in_doubt || doubt::allows(log, &me, next));
+    let is_allowed = |next: &Voters| log.shares_places_fairly(next);
     let next = log.choose_fairly(&candidates, is_allowed)?;
-    let has_quorum = |of: &Voters| of.list().iter().filter(|voter| willing.contains(voter)).count() >= of.quorum();
+    let has_quorum = |of: &Voters| of.are_quorum(|voter| willing.contains(voter));
     let will_do =
         |known: &Warrant| known.signers.iter().all(is_signer) && has_quorum(&known.next) && is_allowed(&known.next);
     let are_enough = signers.len() >= log.voters().needed_by_steward() && log.is_blocking(is_signer);
     let may_sign = log.steward() == Some(me) && is_signer(&me) && are_enough;
-    // A sole voter's old disk would be a quorum, and a steward that is alone can save nothing anyway.
-    let is_needed = next.list().len() > 1 && !has_quorum(log.voters()) && !log.warrants().iter().any(will_do);
+    // Among fewer than three it could decide alone, and they could save nothing anyway.
+    let is_worth_it = next.can_save() || next.list().len() == 2 && !cx.charter.speaks_3003();
+    let is_needed = is_worth_it && !has_quorum(log.voters()) && !log.warrants().iter().any(will_do);
     (may_sign && is_needed).then(|| log.draft_warrant(Warrant::BY_STEWARD, signers, next))
 }

@@ -49,14 +49,15 @@ impl VoteFile {
         self.saved
     }
 
-    /// The format that a folder needs for these records, if not every format has them.
+    /// The format that a folder needs for its records and its lock, if not every format has them.
     pub fn format_of_records(&self) -> Option<u32> {
         let format = |record: &Record| match record {
             Record::Reserved { .. } => Some(6),
             Record::Spare => Some(7),
             _ => None,
         };
-        self.records.values().filter_map(format).max()
+        let of_lock = self.votes.lock().is_some_and(|lock| lock.body.states_stewardship()).then_some(8);
+        self.records.values().filter_map(format).chain(of_lock).max()
     }
 
     /// Whether it is the file of the only voter, so that any copy of it could make anchors with nobody's help.

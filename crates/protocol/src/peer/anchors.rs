@@ -61,10 +61,11 @@ impl Peer {
     fn confirm_round(&mut self) {
         let (Some(round), log) = (&self.round, &self.cx.anchors) else { return };
         let is_wanted = self.is_voter()
+            && !self.awaits_claim()
             && !log.suffice(|voter| has_forgotten(&round.plan, voter))
             && log.is_blocking(|peer| round.plan.info_of(peer).is_some())
             && round.plan.elders().any(|info| info.started.is_some());
-        let is_current = self.anchoring.is_current(&self.cx);
+        let is_current = self.anchoring.is_current();
         if is_wanted
             && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, is_current)
             && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)
@@ -118,7 +119,7 @@ impl Peer {
             }
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
-            AnchorMessage::InDoubt => self.anchoring.on_doubt(&self.cx, from),
+            AnchorMessage::InDoubt => {}
             AnchorMessage::Warrant(warrant) => {
                 let id = warrant.signers.contains(&self.cx.me.id.key).then_some(warrant.id);
                 self.on_warrant(from, warrant);
@@ -145,11 +146,10 @@ impl Peer {
         }
     }
 
-    /// An order or a warrant vouches for this peer's disk only as the organiser's command delivers it, or has this peer
-    /// enact it. One that another peer brings may have been used already, before the disk went back to a snapshot.
+    /// An order or a warrant vouches for this peer's disk only as the organiser's command delivers it. One that a
+    /// peer brings, even this one as a leader, may have been used already, before the disk went back to a snapshot.
     fn on_delivered(&mut self, from: PeerId, signed_id: u64) {
-        let is_first_hand =
-            self.lender.is_visitor(from) || from == self.cx.me.id || from.key == *self.cx.anchors.organiser();
+        let is_first_hand = self.lender.is_visitor(from) || from.key == *self.cx.anchors.organiser();
         if is_first_hand && self.cx.anchors.signed_ids().contains(&signed_id) {
             self.anchoring.on_claimed();
         }
@@ -205,11 +205,6 @@ impl Peer {
         if let Some(last) = anchors.last().map(|last| last.body.id) {
             let age = log.age(self.cx.now).filter(|_| last == log.id()).map(Millis::from);
             let passes_shortcut = theirs < log.shortcut_id() && log.shortcut_id() <= last && !anchors[0].is_shortcut();
-            // The leader would take such a voter's word for its own, and the doubt would never end.
-            let is_free = log.could_have_gone_on_alone(self.cx.me.id.key) && !self.anchoring.is_in_doubt(&self.cx);
-            if self.anchoring.rests_on_doubt(&self.cx) && !is_free {
-                self.cx.send_anchoring(to.into(), AnchorMessage::InDoubt);
-            }
             self.cx.send_anchoring(to.into(), AnchorMessage::News(News { anchors, after: theirs, age }));
             if passes_shortcut {
                 self.send_shortcut(to);
@@ -242,7 +237,6 @@ impl Peer {
     }
 
     fn on_news(&mut self, from: PeerId, News { anchors, after, age }: News) {
-        let is_doubted = self.anchoring.were_made_in_doubt(&self.cx, from);
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
         let (was_fresh, shortcut) = (self.cx.anchors.age(self.cx.now).is_some(), self.cx.anchors.shortcut_id());
@@ -263,7 +257,6 @@ impl Peer {
                 self.cx.witnesses.on_order();
                 self.refused_logs.clear();
             }
-            self.anchoring.doubted.has_newest = is_doubted;
             self.anchoring.on_new_anchor(&mut self.cx);
             self.pass_on(from, before);
             self.leave_outdated_round();

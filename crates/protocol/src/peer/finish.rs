@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
-
 use super::Peer;
-use crate::types::anchor::Floor;
 use crate::types::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::types::charter::{Charter, Halt};
 use crate::types::ids::BytesPerSecond;
@@ -43,13 +40,11 @@ pub(super) struct Finishing {
     /// See [`Snapshot::is_end_unconfirmed`](crate::Snapshot::is_end_unconfirmed).
     pub is_unconfirmed: bool,
     pub finish: Option<Finish>,
-    /// The last state with which it has said that the run ends.
-    told: Option<Hash>,
 }
 
 impl Finishing {
     fn begin_again(&mut self) {
-        *self = Self { told: self.told, ..Self::default() };
+        *self = Self::default();
     }
 }
 
@@ -70,8 +65,8 @@ impl Peer {
 
     fn look_for_sleep(&mut self) {
         let (cx, now) = (&self.cx, self.cx.now);
-        // No anchor is made without the steward of two, which is all that is left of a swarm that has gone home.
-        let steward = cx.anchors.steward().filter(|it| *it != cx.me.id.key && !cx.anchors.voters().can_save());
+        // No anchor is made without a pinned steward, which is all that is left of a swarm that has gone home.
+        let steward = cx.anchors.needed_steward().filter(|it| *it != cx.me.id.key);
         let is_with = |steward, plan: &Plan| {
             plan.info_of(&steward).is_some() && plan.seat_of(cx.me.id).is_some_and(|it| plan.info(it).wakes == cx.wakes)
         };
@@ -133,19 +128,13 @@ impl Peer {
         let since = self.finishing.settled_at.filter(|_| !self.exchange.is_serving_state(cx) || has_waited);
         self.finishing.settled_at = is_settled.then(|| since.unwrap_or(cx.now));
         let is_needed = self.is_voter() || voters.holders(plan).iter().any(|holder| holder.contact.id == cx.me.id);
-        // A voter that has restarted since the end was told knows nothing against it.
-        let still_stands =
-            self.finishing.told == Some(tip.state_root()) && self.anchoring.reads.at_the_end == Some(Floor::unknown());
-        let is_true_end = is_last && (has_all_saved != Some(false) || still_stands);
+        let is_true_end = is_last && has_all_saved != Some(false);
         let finish = match (is_true_end, is_needed && !is_closed) {
             (false, _) => Finish::LeaveUnconfirmed,
             (true, true) => Finish::Stay,
             (true, false) => Finish::Leave,
         };
         self.finishing.finish = self.finishing.settled_at.filter(|&at| cx.since(at) >= LINGER).and(Some(finish));
-        if is_true_end && self.finishing.finish.is_some() {
-            self.finishing.told = Some(tip.state_root());
-        }
     }
 
     /// Whether a seal is in the tip's history, and ends the run with the tip's state.

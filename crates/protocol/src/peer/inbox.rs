@@ -112,9 +112,18 @@ impl Peer {
                 // One that cannot write its votes would hold up a warrant that named it.
                 let voter = voter.filter(|_| self.anchoring.working_file(cx).is_some());
                 let (reporters, rounds) = (self.anchoring.reporting_voters(cx), &self.anchoring.rounds);
-                let is_in_doubt = self.anchoring.is_in_doubt(cx);
-                let leader =
-                    Sources { replica, checkpoints, lobby, plan, rounds, voter, has_open_vote, is_in_doubt, reporters };
+                let awaits_claim = self.anchoring.awaits_claim(cx);
+                let leader = Sources {
+                    replica,
+                    checkpoints,
+                    lobby,
+                    plan,
+                    rounds,
+                    voter,
+                    has_open_vote,
+                    awaits_claim,
+                    reporters,
+                };
                 self.lender.on_visit(cx, &leader, from, visit);
             }
         }

@@ -81,7 +81,7 @@ pub(crate) struct Sources<'a> {
     pub rounds: &'a Rounds,
     pub voter: Option<Voter>,
     pub has_open_vote: bool,
-    pub is_in_doubt: bool,
+    pub awaits_claim: bool,
     /// See [`Holdings::reporters`].
     pub reporters: Vec<PeerKey>,
 }
@@ -277,8 +277,8 @@ impl Sources<'_> {
         Holdings {
             anchor: cx.anchors.id(),
             is_fresh: cx.anchors.age(cx.now).is_some(),
-            age: cx.anchors.age(cx.now).filter(|_| !self.is_in_doubt).map(Into::into),
-            has_open_vote: self.has_open_vote || self.is_in_doubt,
+            age: cx.anchors.age(cx.now).filter(|_| !self.awaits_claim).map(Into::into),
+            has_open_vote: self.has_open_vote || self.awaits_claim,
             saved: cx.anchors.saved(),
             held: self.replica.position().map(|seal| cx.anchors.merit(seal)),
             is_reading: self.checkpoints.is_reading() && self.checkpoints.awaits_file().is_none(),

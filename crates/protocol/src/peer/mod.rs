@@ -350,7 +350,8 @@ impl Peer {
     fn info(&self) -> PeerInfo {
         let cx = &self.cx;
         let mark = self.replica.mark.epoch();
-        let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { self.anchoring.working_file(cx) };
+        let file = self.anchoring.working_file(cx).filter(|_| !self.awaits_claim());
+        let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { file };
         let started =
             Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark, self.replica.tip()), file };
         PeerInfo {

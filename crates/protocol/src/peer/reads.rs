@@ -32,10 +32,15 @@ impl Peer {
             Read::Ask(hop) => self.anchoring.reads.on_ask(cx, from, number, hop),
             Read::Answer(floor) => self.anchoring.reads.on_answer(cx, number, floor),
             Read::Poll => {
-                let answer = Read::Polled(self.anchoring.recollection(cx));
-                cx.send_anchoring(from.into(), AnchorMessage::Read(number, answer));
+                if let Some(recollection) = self.anchoring.recollection(cx) {
+                    let is_pinned = cx.anchors.voters().pinned().is_some_and(|it| it.peer == cx.me.id.key);
+                    let speaks_for_all = is_pinned && self.anchoring.is_current();
+                    let answer = if speaks_for_all { Read::PolledPinned } else { Read::Polled };
+                    cx.send_anchoring(from.into(), AnchorMessage::Read(number, answer(recollection)));
+                }
             }
-            Read::Polled(recollection) => self.anchoring.reads.on_polled(cx, from.key, number, recollection),
+            Read::Polled(it) => self.anchoring.reads.on_polled(cx, from.key, number, it),
+            Read::PolledPinned(it) => self.anchoring.reads.on_polled(cx, from.key, number, it.of_current_voter()),
         }
         self.advance_reads();
     }

@@ -28,12 +28,8 @@ pub struct Snapshot {
     pub is_held_back: bool,
     /// Whether its round has answered in the last few seconds.
     pub is_in_touch: bool,
-    /// Whether it keeps the voters too few to save, since it could have gone on alone and its disk may have forgotten that.
-    pub is_in_doubt: bool,
-    /// Whether its newest anchor was made on such a voter's word. Its branch may then lack what is saved.
-    pub rests_on_doubt: bool,
-    /// Whether such a voter was the reason why its last read had no answer.
-    pub has_met_doubt: bool,
+    /// Whether it neither votes nor answers, since it could have gone on alone and its disk may have forgotten that.
+    pub awaits_claim: bool,
     /// Whether it has slept, and has since found no quorum to say that the run is still over.
     pub is_end_unconfirmed: bool,
     /// Whether it has met a log of anchors that conflicts with its own.
@@ -160,9 +156,7 @@ impl Peer {
             assurance: self.replica.assurance,
             is_held_back: self.replica.is_held_back && (self.is_ready() || !self.may_go_on()),
             is_in_touch: self.turnout().is_some_and(|turnout| turnout.lively),
-            is_in_doubt: self.is_in_doubt(),
-            rests_on_doubt: self.anchoring.rests_on_doubt(&self.cx) || self.is_in_doubt(),
-            has_met_doubt: self.anchoring.reads.has_met_doubt && !self.cx.anchors.voters().can_save(),
+            awaits_claim: self.awaits_claim(),
             is_end_unconfirmed: self.finishing.is_unconfirmed,
             has_conflict: self.has_conflict,
             set_aside: self.checkpoints.set_aside().collect(),

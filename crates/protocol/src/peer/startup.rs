@@ -185,7 +185,9 @@ impl Peer {
         // Between rounds, keep reporting the last reason for waiting.
         let Some(round) = &self.round else { return self.replica.assurance.waits };
         let voters = self.cx.anchors.voters();
-        let present = voters.list().iter().filter(|voter| voter.is_in(&round.plan)).count() as u32;
+        let is_there = |voter: &Voter| voter.is_in(&round.plan) && !is_unclaimed(&self.cx.anchors, &round.plan, voter);
+        let (present, is_quorate) =
+            (voters.list().iter().filter(|it| is_there(it)).count() as u32, voters.are_quorum(is_there));
         let (needed, voters) = (voters.quorum() as u32, voters.list().len() as u32);
         // A large update takes long to fetch, and the voters need it too.
         let is_arriving = self.replica.position().is_some_and(|seal| seal.hash() != round.parent.hash())
@@ -197,7 +199,7 @@ impl Peer {
             // A seat would not help while the voters wait for the anchored head.
             None if lacks_head && self.is_in_grace() => Wait::NewerState { epoch: anchor.head.epoch },
             None => Wait::Seat,
-            Some(_) if present < needed => Wait::Quorum { present, needed, voters },
+            Some(_) if !is_quorate => Wait::Quorum { present, needed, voters },
             Some(_) if self.awaits_backed() => Wait::Backed { epoch: anchor.lasting.epoch },
             Some(_) if lacks_head && (self.is_in_grace() || is_quorum_new) => {
                 Wait::NewerState { epoch: anchor.head.epoch }
@@ -303,9 +305,22 @@ impl Peer {
         candidates.into_iter().copied().filter(|peer| *peer != self.cx.me.id.key && is_absent(peer)).collect()
     }
 
-    /// See [`Snapshot::is_in_doubt`](crate::Snapshot::is_in_doubt).
-    pub fn is_in_doubt(&self) -> bool {
-        self.is_voter() && self.anchoring.is_in_doubt(&self.cx)
+    /// See [`Snapshot::awaits_claim`](crate::Snapshot::awaits_claim).
+    pub fn awaits_claim(&self) -> bool {
+        self.is_voter() && self.anchoring.awaits_claim(&self.cx)
+    }
+
+    /// Whether another member of its round seems to do so.
+    pub fn is_beside_unclaimed_voter(&self) -> bool {
+        let log = &self.cx.anchors;
+        let mut others = log.voters().list().iter().filter(|voter| voter.peer != self.cx.me.id.key);
+        self.round.as_ref().is_some_and(|round| others.any(|voter| is_unclaimed(log, &round.plan, voter)))
+    }
+
+    /// Whether every quorum needs the steward, and that is not in its round with its vote file.
+    pub fn lacks_pinned_steward(&self) -> bool {
+        let pinned = self.cx.anchors.voters().pinned().zip(self.round.as_ref());
+        pinned.is_some_and(|(steward, round)| has_forgotten(&round.plan, steward) != Some(false))
     }
 
     pub(super) fn is_voter(&self) -> bool {
@@ -320,7 +335,13 @@ pub(super) fn has_forgotten(plan: &Plan, voter: &Voter) -> Option<bool> {
     info.started.map_or(Some(false), |started| Some(started.file? != voter.file))
 }
 
-/// The same, but `None` for a voter that is running.
+/// Whether a roster has a voter that could have gone on alone, and shows no vote file for it.
+fn is_unclaimed(log: &AnchorLog, plan: &Plan, voter: &Voter) -> bool {
+    let started = plan.info_of(&voter.peer).and_then(|info| info.started);
+    started.is_some_and(|it| it.file.is_none()) && log.could_have_gone_on_alone(voter.peer)
+}
+
+/// The same as [`has_forgotten`], but `None` for a voter that is running.
 fn has_forgotten_since_start(plan: &Plan, voter: &Voter) -> Option<bool> {
     plan.info_of(&voter.peer)?.started.and(has_forgotten(plan, voter))
 }

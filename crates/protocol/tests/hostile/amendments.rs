@@ -18,8 +18,11 @@ const LONER: usize = 4;
 
 /// Delivers the organiser's first amendments, which halt the run at once.
 pub fn halt_now(swarm: &mut Swarm, halts: &[Halt]) {
-    let changes = Vec::from_iter(halts.iter().map(|&halt| Change::Halt(Some(halt))));
-    let amendments = signed_for(swarm.peer(0).charter(), ORGANISER, Epoch(1), &changes);
+    amend_now(swarm, &Vec::from_iter(halts.iter().map(|&halt| Change::Halt(Some(halt)))));
+}
+
+pub fn amend_now(swarm: &mut Swarm, changes: &[Change]) {
+    let amendments = signed_for(swarm.peer(0).charter(), ORGANISER, Epoch(1), changes);
     deliver(swarm, 0, &amendments);
 }
 

@@ -1,4 +1,5 @@
-//! Too few voters are left, and the steward is among them.
+//! Too few voters are left, and the steward is among them. From version 3003 it signs warrants only among three, and
+//! [`pins`](crate::pins) has the rest.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +11,13 @@ use crate::RECOVERY;
 use crate::known_issues::wait;
 use crate::swarm::{Swarm, charter, id};
 use crate::warrants::{
-    STALE, anchors, assert_all_rejoin, assert_one_history, cut_off, get_backed, give, save, settled_under, storm,
-    storm_seeds, strand, warrant,
+    STALE, anchors, assert_all_rejoin, assert_one_history, at_3002, cut_off, get_backed, give, save, settled_under,
+    storm, storm_seeds, strand, warrant,
 };
 
-const STEWARD: usize = 0;
+pub const STEWARD: usize = 0;
 
-fn stewarded() -> Charter {
+pub fn stewarded() -> Charter {
     let mut charter = charter();
     charter.clauses.steward = Some(id(STEWARD).key);
     charter
@@ -26,10 +27,44 @@ fn settled(seed: u64, peers: usize) -> Swarm {
     settled_under(stewarded(), seed, peers)
 }
 
+fn settled_at_3002(seed: u64, peers: usize) -> Swarm {
+    settled_under(at_3002(stewarded()), seed, peers)
+}
+
+#[test]
+fn one_of_two_who_went_off_returns_and_saves_with_a_steward_that_has_had_a_quorum_and_a_newcomer() {
+    for (seed, has_rebooted) in [(0, false), (1, false), (2, true)] {
+        let mut swarm = Swarm::of(seed, stewarded(), 4, |_| Box::new(crate::swarm::Steady));
+        cut_off(&mut swarm, &[3]);
+        assert!(save(&mut swarm, &[STEWARD, 1, 2]));
+        strand(&mut swarm, &[STEWARD]);
+        [1].into_iter().chain(has_rebooted.then_some(STEWARD)).for_each(|index| swarm.reboot(index));
+        strand(&mut swarm, &[STEWARD, 1]);
+        assert!(!get_backed(&mut swarm, &[STEWARD], STALE), "the two would be the only voters");
+        swarm.restart(3, None);
+        cut_off(&mut swarm, &[2]);
+        assert_eq!(save(&mut swarm, &[STEWARD, 1, 3]), !has_rebooted, "seed {seed}");
+        assert_all_rejoin(&mut swarm);
+    }
+}
+
+#[test]
+fn among_five_the_steward_signs_nothing_and_the_organiser_does_not_need_it() {
+    let mut swarm = settled(5, 5);
+    cut_off(&mut swarm, &[STEWARD, 1, 2]);
+    wait(&mut swarm, STALE);
+    assert!(!get_backed(&mut swarm, &[STEWARD], RECOVERY));
+    cut_off(&mut swarm, &[STEWARD, 1]);
+    let warrant = warrant(&swarm, &[2, 3, 4], &[2, 3, 4]);
+    give(&mut swarm, 2, &warrant);
+    assert!(save(&mut swarm, &[2, 3, 4]));
+    assert_all_rejoin(&mut swarm);
+}
+
 #[test]
 fn two_of_four_who_went_off_return_and_save_with_the_steward() {
     for (seed, is_dialable) in [(0, true), (1, true), (2, false)] {
-        let mut swarm = settled(seed, 5);
+        let mut swarm = settled_at_3002(seed, 5);
         if !is_dialable {
             swarm.hide(STEWARD);
         }
@@ -50,7 +85,7 @@ fn two_of_four_who_went_off_return_and_save_with_the_steward() {
 
 /// The voters are the steward and peer 1, which is out of reach, as is peer 2. Peers 3 and 4 have never voted.
 fn alone_among_two(seed: u64) -> Swarm {
-    let mut swarm = Swarm::of(seed, stewarded(), 5, |_| Box::new(crate::swarm::Steady));
+    let mut swarm = Swarm::of(seed, at_3002(stewarded()), 5, |_| Box::new(crate::swarm::Steady));
     cut_off(&mut swarm, &[STEWARD, 1, 2]);
     assert!(save(&mut swarm, &[STEWARD, 1, 2]));
     strand(&mut swarm, &[STEWARD, 1]);
@@ -75,7 +110,7 @@ fn a_steward_that_is_alone_signs_nothing_until_newcomers_come_and_then_seats_the
 
 #[test]
 fn a_steward_that_has_had_no_quorum_since_it_started_signs_nothing() {
-    let mut swarm = settled(1, 5);
+    let mut swarm = settled_at_3002(1, 5);
     strand(&mut swarm, &[STEWARD]);
     swarm.reboot(STEWARD);
     cut_off(&mut swarm, &[3, 4]);
@@ -163,7 +198,7 @@ fn a_quorum_goes_on_without_the_steward_which_signs_nothing_with_too_few() {
 
 #[test]
 fn the_organisers_warrant_for_the_other_side_of_a_cut_is_refused() {
-    let mut swarm = settled(5, 5);
+    let mut swarm = settled_at_3002(5, 5);
     cut_off(&mut swarm, &[STEWARD, 1]);
     wait(&mut swarm, Duration::from_secs(5));
     let warrant = warrant(&swarm, &[2, 3, 4], &[2, 3, 4]);
@@ -186,7 +221,7 @@ fn two_of_three_go_on_with_the_organisers_warrant_once_the_steward_is_gone() {
 
 /// Peer 1 leads, since the steward cannot be dialled. Whether the steward signs when that tells it `lie` of who is there.
 fn signs_on(lie: fn(&mut Vec<Value>)) -> bool {
-    let mut swarm = settled(8, 5);
+    let mut swarm = settled_at_3002(8, 5);
     [STEWARD, 2].into_iter().for_each(|index| swarm.hide(index));
     assert!(swarm.closes(4, RECOVERY));
     swarm.tamper = Box::new(move |mut letter| {
@@ -226,9 +261,11 @@ fn among_eight_voters_the_steward_is_a_voter_like_any_other() {
 
 #[test]
 fn storms_with_a_steward_and_the_organisers_warrant_keep_one_history() {
-    let warranted = storm_seeds().filter(|&seed| storm(stewarded(), seed)).count();
-    println!("{warranted} needed a warrant");
-    assert!(warranted > 0);
+    for charter in [stewarded(), at_3002(stewarded())] {
+        let warranted = storm_seeds().filter(|&seed| storm(charter.clone(), seed)).count();
+        println!("{warranted} needed a warrant");
+        assert!(warranted > 0);
+    }
 }
 
 struct LastHasNoVote;
@@ -249,13 +286,15 @@ impl Passes for LastHasNoVote {
 
 #[test]
 fn a_newcomer_with_no_vote_trains_beside_a_steward_that_is_alone() {
-    let mut swarm =
-        Swarm::of(0, stewarded(), 3, |_| Box::new(crate::swarm::Steady)).with_passes(Arc::new(LastHasNoVote));
-    cut_off(&mut swarm, &[2]);
-    wait(&mut swarm, STALE);
-    strand(&mut swarm, &[STEWARD]);
-    wait(&mut swarm, STALE);
-    assert_eq!(swarm.peer(STEWARD).anchors().voters().list().len(), 2);
-    cut_off(&mut swarm, &[1]);
-    assert!(swarm.run(RECOVERY, |swarm| swarm.offers.iter().any(|offer| offer.contributor == id(2).key), |_, _| {}));
+    for (charter, voters) in [(stewarded(), 1), (at_3002(stewarded()), 2)] {
+        let mut swarm =
+            Swarm::of(0, charter, 3, |_| Box::new(crate::swarm::Steady)).with_passes(Arc::new(LastHasNoVote));
+        cut_off(&mut swarm, &[2]);
+        wait(&mut swarm, STALE);
+        strand(&mut swarm, &[STEWARD]);
+        wait(&mut swarm, STALE);
+        assert_eq!(swarm.peer(STEWARD).anchors().voters().list().len(), voters);
+        cut_off(&mut swarm, &[1]);
+        assert!(swarm.run(RECOVERY, |swarm| swarm.offers.iter().any(|it| it.contributor == id(2).key), |_, _| {}));
+    }
 }

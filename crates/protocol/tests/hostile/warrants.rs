@@ -26,6 +26,11 @@ pub fn settled_under(charter: Charter, seed: u64, peers: usize) -> Swarm {
     swarm
 }
 
+pub fn at_3002(mut charter: Charter) -> Charter {
+    charter.clauses.version = 3002;
+    charter
+}
+
 fn settled(seed: u64, peers: usize) -> Swarm {
     settled_under(charter(), seed, peers)
 }
@@ -118,7 +123,9 @@ fn the_fewest_that_meet_every_quorum_go_on_in_the_same_log_and_the_others_rejoin
     for (peers, left) in [(2, 1), (3, 1), (4, 2), (5, 2), (8, 4)] {
         for restarts in [false, true] {
             println!("{left} of {peers}, restarted: {restarts}");
-            let mut swarm = settled(peers as u64, peers.max(3));
+            // Only before version 3003 do three voters become two.
+            let mut swarm =
+                settled_under(if peers == 2 { at_3002(charter()) } else { charter() }, peers as u64, peers.max(3));
             if peers == 2 {
                 swarm.quit_together(&[2]);
                 assert_eq!(swarm.peer(0).anchors().voters().list().len(), 2);
@@ -308,7 +315,7 @@ pub fn storm(charter: Charter, seed: u64) -> bool {
     }
     // A warrant may have left one or two voters, which seat others after a start only if they are claimed.
     for index in 0..peers {
-        if swarm.peer(index).is_in_doubt() {
+        if swarm.peer(index).awaits_claim() {
             assert!(!swarm.peer(index).anchors().voters().can_save());
             swarm.claim(index);
         }

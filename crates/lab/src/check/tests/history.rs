@@ -10,6 +10,7 @@ pub(super) const FIVE: &[&str] = &["p", "q", "r", "s", "u"];
 /// All these voters sign it, and each has vote file 1.
 pub(super) fn anchor(number: u64, head: &str, floor: &str, voters: &[&str]) -> Anchored {
     Anchored {
+        stewardship: Default::default(),
         era: 0,
         number,
         anchor: state(&format!("{number} {head} {floor}")),
@@ -911,13 +912,15 @@ fn an_order_makes_a_quorum_only_once_the_organiser_could_have_dialled_somebody()
         (true, true, false, true),
         (false, false, true, false),
     ] {
-        let mut script = blackout(&["q"]);
+        // A sole voter that has the order from another peer would wait for a claim.
+        let voters: &[&str] = &["q", "r"];
+        let mut script = blackout(voters);
         let link =
             Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 0.0, reachable: is_dialable, bootstrap: true };
-        script.add(52.0, "q", link);
-        script.all(52.0, if is_cut_off { &["q"] } else { &[] }, cut(0));
-        script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Quorum) });
-        let order = Anchored { era: 1, ..signed_by(&[], anchor(0, "a2", "a2", &["q"])) };
+        script.all(52.0, voters, link);
+        script.all(52.0, if is_cut_off { voters } else { &[] }, cut(0));
+        script.all(53.0, voters, Entry::Waiting { wait: Some(Wait::Quorum) });
+        let order = Anchored { era: 1, ..signed_by(&[], anchor(0, "a2", "a2", voters)) };
         script.lines.push(Line { t: 54.0, entry: Entry::Anchored(Box::new(order)), peer: None });
         if was_p_back {
             script.add(55.0, "p", Entry::Online);

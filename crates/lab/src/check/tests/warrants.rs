@@ -2,7 +2,7 @@
 
 use super::history::{FIVE, add_anchor, anchor, assert_only, blackout, end, five, signed_by, skip};
 use super::*;
-use crate::record::{Anchored, Wait, Warranted};
+use crate::record::{Anchored, Stewardship, Wait, Warranted};
 
 pub(super) fn add_warrant(script: &mut Script, t: f64, signers: &[&str]) {
     let voters = anchor(0, "a0", "a0", FIVE).voters;
@@ -70,4 +70,41 @@ fn the_signers_of_a_warrant_have_no_cause_to_wait_for_a_quorum() {
     assert_kept(&script);
     add_warrant(&mut script, 55.0, ALL);
     assert_only(&script, CatchingUp, "waits for quorum without cause");
+}
+
+/// The five hand over to `p` and three others. These `signers` then make an anchor, after which `next` vote.
+fn after_a_list_of_four(stewardship: Stewardship, signers: &[&str], next: &[&str]) -> Script {
+    let mut script = anchored_by(FIVE, true);
+    add_anchor(&mut script, 54.0, Anchored { stewardship, ..signed_by(FIVE, anchor(5, "a6", "a2", &FIVE[..4])) });
+    add_anchor(&mut script, 55.0, signed_by(signers, anchor(6, "a6", "a2", next)));
+    script
+}
+
+#[test]
+fn every_quorum_needs_a_pinned_steward_and_it_counts_for_no_more_than_one() {
+    let (pinned, four) = (|| Stewardship::Pinned("p".into()), &FIVE[..4]);
+    assert_kept(&after_a_list_of_four(pinned(), &FIVE[..3], four));
+    assert_kept(&after_a_list_of_four(Stewardship::Ordinary, &FIVE[1..4], four));
+    assert_only(&after_a_list_of_four(pinned(), &FIVE[1..4], four), Checkpoints, "only 3 of 4");
+    assert_kept(&after_a_list_of_four(Stewardship::Warrants, &FIVE[..2], four));
+    for stewardship in [pinned(), Stewardship::Ordinary] {
+        assert_only(&after_a_list_of_four(stewardship, &FIVE[..2], four), Checkpoints, "only 2 of 4");
+    }
+}
+
+#[test]
+fn from_version_3003_four_voters_never_hand_over_to_fewer() {
+    assert_kept(&after_a_list_of_four(Stewardship::Warrants, &FIVE[..4], &FIVE[..3]));
+    assert_only(&after_a_list_of_four(Stewardship::Ordinary, &FIVE[..4], &FIVE[..3]), Checkpoints, "leaves only 3");
+}
+
+#[test]
+fn a_sole_voters_old_disk_excuses_no_fork() {
+    let mut script = anchored_by(FIVE, true);
+    add_anchor(&mut script, 54.0, signed_by(FIVE, anchor(5, "a6", "a2", &["p"])));
+    add_anchor(&mut script, 55.0, anchor(6, "a6", "a2", &["p"]));
+    script.add(56.0, "p", Entry::Offline { how: Exit::Restore });
+    script.add(56.0, "p", Entry::Restored { age_s: 1.5 });
+    add_anchor(&mut script, 57.0, Anchored { anchor: seal("rival"), ..anchor(6, "a6", "a2", &["p"]) });
+    assert_only(&script, Checkpoints, "conflicts with");
 }

@@ -495,7 +495,7 @@ impl Holder {
                 plan: replica.tip().plan(),
                 voter: None,
                 has_open_vote: false,
-                is_in_doubt: false,
+                awaits_claim: false,
                 reporters: Vec::new(),
             },
             peer(1),

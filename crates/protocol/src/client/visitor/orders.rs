@@ -337,9 +337,9 @@ impl Visitor {
         let has_it = |peer| self.survey.holdings().any(|(other, it)| other == peer && it.anchor >= order.body.id);
         let is_first = self.sure_lenders().any(|(lender, _)| lender == peer) && self.keepers() >= *copies;
         let is_due = is_first || self.download.is_none() || self.survey.anchors.id() >= order.body.id;
-        // A voter in doubt goes only by the command's own word.
-        let may_doubt = order.body.voters.iter().any(|voters| !voters.can_save() && voters.get(&peer.key).is_some());
-        if is_due && (!has_it(peer) || may_doubt) {
+        // A voter that awaits a claim goes only by the command's own word.
+        let may_await = order.body.voters.iter().any(|voters| !voters.can_save() && voters.get(&peer.key).is_some());
+        if is_due && (!has_it(peer) || may_await) {
             self.survey.send(peer, Message::order(order.clone()));
         }
     }

@@ -131,7 +131,7 @@ impl Visitor {
     pub fn handover(&self) -> Option<Handover> {
         let (survey, voters) = (&self.survey, self.survey.anchors.voters());
         match voters.list().len() - survey.revoked_voters() {
-            left if left < voters.quorum() => survey.has_searched_widely().then_some(Handover::NeedsWarrant),
+            _ if !survey.is_quorum_unrevoked() => survey.has_searched_widely().then_some(Handover::NeedsWarrant),
             left if left < voters.list().len() => survey.is_complete().then_some(Handover::Pending),
             voters if survey.is_confirmed() => survey.is_complete().then_some(Handover::Done { voters }),
             _ => survey.has_settled().then_some(Handover::Unconfirmed),

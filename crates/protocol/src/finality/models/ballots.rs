@@ -100,6 +100,7 @@ pub(super) enum Rules {
     MarkedVotesDespiteAWarrant,
     BlockingSetMayBeMarked,
     RestartedStewardCounts,
+    AnyQuorumDespiteThePin,
 }
 
 pub(super) struct Voting {
@@ -107,8 +108,8 @@ pub(super) struct Voting {
     pub kinds: Vec<Kind>,
     pub warrants: Vec<Warrant>,
     pub steward: Option<usize>,
+    pub voters: Voters,
     ballots: u64,
-    voters: Voters,
     values: [Arc<AnchorBody>; 2],
 }
 
@@ -174,8 +175,8 @@ impl Voting {
             })
         };
         // A run with no steward still accepts the certificates of before warrants, so the other rules are tried against those.
-        let is_strict =
-            !self.warrants.is_empty() && self.rules == Rules::Real || self.rules == Rules::RestartedStewardCounts;
+        let has_steward = !self.warrants.is_empty() || self.steward.is_some();
+        let is_strict = has_steward && self.rules == Rules::Real || self.rules == Rules::RestartedStewardCounts;
         let steward = self.steward.map(|it| voter(it).peer);
         self.voters.have_quorum(steward, |voter| mark(machine(voter)))
             || !is_strict && self.voters.suffice(marks())

@@ -65,6 +65,7 @@ enum Rules {
     IgnoresMissedWarrants,
     CountsLostFiles,
     StewardHasNobodyToSpare,
+    AnyQuorumDespiteThePin,
 }
 
 struct Reading {
@@ -75,6 +76,8 @@ struct Reading {
     successors: Option<Vec<usize>>,
     /// Whether the first voter is the steward.
     has_steward: bool,
+    /// From version 3003, whether it is pinned among the voters, and among the next.
+    pins: Option<[bool; 2]>,
     /// Whether the organiser signs warrants.
     recovers: bool,
     /// Whether the voters are polled for a read, and not asked to confirm a round.
@@ -87,16 +90,36 @@ struct Reading {
 
 impl Reading {
     fn new(rules: Rules, size: usize, successors: Option<&[usize]>, has_steward: bool) -> Self {
+        Self::listed(rules, size, successors, has_steward, None)
+    }
+
+    /// Four voters with the steward pinned, who may hand over to four among whom it is pinned or not.
+    fn pinned(rules: Rules, successors: Option<(&[usize], bool)>) -> Self {
+        let (successors, stays_pinned) = successors.unzip();
+        Self::listed(rules, 4, successors, true, Some([true, stays_pinned == Some(true)]))
+    }
+
+    fn listed(
+        rules: Rules,
+        size: usize,
+        successors: Option<&[usize]>,
+        has_steward: bool,
+        pins: Option<[bool; 2]>,
+    ) -> Self {
+        let listed = |voters: Voters, turn: usize| match pins {
+            Some(pins) => voters.with_steward(Some(voter(0).peer), pins[turn]),
+            None => voters,
+        };
         let mut charter = Charter::clone(&CHARTER);
         charter.clauses.steward = (has_steward && rules != Rules::IgnoresTheSteward).then(|| voter(0).peer);
         let (genesis, mut log) = (Seal::genesis(&charter), AnchorLog::new(&charter, ORGANISER));
-        let voters = Voters::new((0..size).map(voter));
+        let voters = listed(Voters::new((0..size).map(voter)), 0);
         let first = log.next(&genesis, RoundId::default(), genesis.checkpoint(), Some(voters));
         decide(&mut log, first, false);
         let [head, stale_head] = [1, 2].map(|term| sealed(closing(&genesis, term, &chunks(term as f32))));
         let body = match successors {
             Some(next) => {
-                let next = Voters::new(next.iter().copied().map(voter));
+                let next = listed(Voters::new(next.iter().copied().map(voter)), 1);
                 log.next(&head, RoundId::default(), genesis.checkpoint(), Some(next))
             }
             None => log.next(&head, RoundId::default(), head.checkpoint(), None),
@@ -107,6 +130,7 @@ impl Reading {
             size,
             successors: successors.map(Vec::from),
             has_steward,
+            pins,
             recovers: false,
             is_read: false,
             max_old_disks: 1,
@@ -116,10 +140,13 @@ impl Reading {
         }
     }
 
-    /// Whether those of these `voters` who have `signed` are a quorum, or enough with the steward.
-    fn can_decide(&self, voters: &[usize], signed: impl Fn(usize) -> bool) -> bool {
+    /// Whether those of these `voters` who have `signed` are a quorum, or enough with the steward. The next voters' `turn` is 1.
+    fn can_decide(&self, turn: usize, voters: &[usize], signed: impl Fn(usize) -> bool) -> bool {
         let (list, count) =
             (Voters::new(voters.iter().copied().map(voter)), voters.iter().filter(|&&it| signed(it)).count());
+        if let Some(pins) = self.pins.filter(|_| !list.are_few()) {
+            return count >= list.quorum() && (!pins[turn] || signed(0) || self.rules == Rules::AnyQuorumDespiteThePin);
+        }
         // Confirmations must also meet the warrants of earlier releases.
         let has_spare = self.is_read && self.rules != Rules::StewardHasNobodyToSpare;
         let with_steward = if has_spare { list.needed_by_steward() } else { list.fewest_with_steward() };
@@ -130,12 +157,12 @@ impl Reading {
         let has_signed = |index: usize| state.machines[index].has_precommitted;
         let signers = Vec::from_iter((0..self.size).filter(|&index| has_signed(index)).map(|index| voter(index).peer));
         let may_have_warrant = self.log.is_blocking(|peer| signers.contains(peer));
-        self.can_decide(&Vec::from_iter(0..self.size), has_signed) || self.recovers && may_have_warrant
+        self.can_decide(0, &Vec::from_iter(0..self.size), has_signed) || self.recovers && may_have_warrant
     }
 
     fn is_saved(&self, state: &State) -> bool {
         let has_signed = |index: usize| state.machines.get(index).is_none_or(|it| it.has_signed_as_successor);
-        self.is_decided(state) && self.successors.as_ref().is_none_or(|next| self.can_decide(next, has_signed))
+        self.is_decided(state) && self.successors.as_ref().is_none_or(|next| self.can_decide(1, next, has_signed))
     }
 
     fn says(&self, machine: &Machine) -> Option<Knowledge> {
@@ -161,7 +188,9 @@ impl Reading {
             };
             let file =
                 if machine.has_lost_file && self.rules != Rules::CountsLostFiles { FileId(2) } else { listed.file };
-            Some(self.log.recollection(file, Some(&self.lock).filter(|_| !is_ignored)))
+            let recollection = self.log.recollection(file, Some(&self.lock).filter(|_| !is_ignored));
+            let is_current = !machine.has_restarted || self.rules == Rules::TrustsRestartedVoters;
+            Some(if is_current { recollection.of_current_voter() } else { recollection })
         };
         self.log.floor_by(said).is_some()
     }
@@ -317,4 +346,32 @@ fn a_quorum_with_one_old_disk_knows_what_the_steward_has_decided_only_if_that_ha
         explore(read(Rules::Real, size, None, true));
     }
     refute(read(Rules::StewardHasNobodyToSpare, 4, None, true), NEVER_STALE);
+}
+
+const SAME: &[usize] = &[0, 1, 2, 3];
+
+#[test]
+fn a_pinned_stewards_lone_word_lacks_nothing_saved_before_or_after_any_handover() {
+    let kept: &[usize] = &[0, 4, 5, 6];
+    for is_read in [false, true] {
+        for next in [None, Some((SAME, false)), Some((kept, true)), Some((kept, false)), Some((SUCCESSORS, false))] {
+            explore(Reading { is_read, ..Reading::pinned(Rules::Real, next) });
+            explore(Reading { is_read, recovers: true, max_old_disks: 0, ..Reading::pinned(Rules::Real, next) });
+        }
+        explore(Reading { is_read, ..Reading::listed(Rules::Real, 4, Some(SAME), true, Some([false, true])) });
+    }
+    let model = Reading::pinned(Rules::Real, None);
+    let gone = Machine { has_lost_file: true, ..Machine::default() };
+    let alone = State { machines: vec![Machine::default(), gone, gone, gone], old_disks: 0 };
+    assert!(model.is_confirmed(&alone) && model.is_read_stale(&alone), "its word is enough");
+}
+
+#[test]
+fn each_rule_of_the_pin_is_needed() {
+    for is_read in [false, true] {
+        for rules in [Rules::AnyQuorumDespiteThePin, Rules::TrustsRestartedVoters, Rules::IgnoresLocks] {
+            refute(Reading { is_read, ..Reading::pinned(rules, None) }, NEVER_STALE);
+        }
+        refute(Reading { is_read, ..Reading::pinned(Rules::IgnoresNextVoters, Some((SAME, false))) }, NEVER_STALE);
+    }
 }

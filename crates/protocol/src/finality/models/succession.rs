@@ -154,11 +154,8 @@ impl Model for Resigning {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("the voters never go back to one", |_, Resigned { before, after, .. }| {
-                after.is_well_formed() && after.list().len() >= before.list().len().min(2)
-            }),
-            Property::always("four or more never become fewer than four", |_, Resigned { before, after, .. }| {
-                before.are_few() || !after.are_few()
+            Property::always("no voter goes if that leaves fewer than four", |_, Resigned { before, after, .. }| {
+                after.is_well_formed() && after.list().len() >= before.list().len().min(4)
             }),
             Property::always(
                 "once there are four invitations each has one place",
@@ -170,14 +167,43 @@ impl Model for Resigning {
                 let listed = machines(*resigned).filter(|machine| after.get(&machine.peer).is_some()).count();
                 after.list().len() - listed >= after.quorum()
             }),
-            Property::sometimes("three become two", |_, Resigned { before, after, .. }| {
-                (before.list().len(), after.list().len()) == (3, 2)
+            Property::sometimes("five become four", |_, Resigned { before, after, .. }| {
+                (before.list().len(), after.list().len()) == (5, 4)
             }),
         ]
     }
 }
 
 #[test]
-fn resignations_leave_a_quorum_that_can_go_on_and_never_a_sole_voter() {
+fn resignations_leave_a_quorum_that_can_go_on_and_never_fewer_than_four() {
     explore(Resigning);
+}
+
+/// From every list of four invitations or more, for all who may stay and consent.
+#[test]
+fn bedtime_leaves_four_with_the_steward_pinned_and_one_place_for_each_invitation() {
+    let (steward, all) = (MACHINES[3].peer, 0..1 << INVITATIONS.len());
+    let lists = all.clone().map(|bits| Voters::new(machines(bits))).filter(|it| it.get(&steward).is_some());
+    for old in lists.filter(|it| it.have_one_place_each() && invitations(it.list()).len() == it.list().len()) {
+        for (staying, consenting) in all.clone().flat_map(|one| all.clone().map(move |other| (one, other))) {
+            let stays = |voter: &Voter| machines(staying).any(|it| it == *voter);
+            let next = old.pin_at_bedtime(&steward, stays, &Vec::from_iter(machines(consenting)));
+            let is_there = |it: &Voter| old.get(&it.peer).map_or(machines(consenting).any(|new| new == *it), stays);
+            let there = invitations(MACHINES.iter().filter(|it| is_there(it))).len();
+            assert_eq!(next.is_some(), stays(&MACHINES[3]) && there <= 4);
+            let Some(next) = next else { continue };
+            assert_eq!((next.list().len(), invitations(next.list()).len(), next.pinned()), (4, 4, Some(&MACHINES[3])));
+            assert!(old.list().iter().all(|voter| !stays(voter) || next.get(&voter.peer).is_some()));
+        }
+    }
+}
+
+#[test]
+fn before_version_3003_resignations_leave_two_voters_at_least() {
+    let all = 0..1 << INVITATIONS.len();
+    for (listed, staying) in all.clone().flat_map(|one| all.clone().map(move |other| (one, other))) {
+        let (old, stays) = (Voters::new(machines(listed)), |voter: &Voter| machines(staying).any(|it| it == *voter));
+        let next = old.dwindle(Some(MACHINES[3].peer), stays, &[]);
+        assert!(next.is_none_or(|it| matches!(it.list().len(), 2 | 3) && it.list().iter().all(stays)));
+    }
 }

@@ -23,16 +23,27 @@ use By::{Organiser, Steward};
 /// A run of so many voters, and some warrants for them.
 struct Case {
     log: AnchorLog,
+    has_steward: bool,
     warrants: Vec<Warrant>,
 }
 
 impl Case {
     /// The run has a steward if that signs one of the warrants.
     fn new(size: usize, warrants: &[By]) -> Self {
+        let has_steward = warrants.iter().any(|it| matches!(it, Steward(_)));
+        Self::of(Voters::new((0..size).map(voter)), has_steward, warrants)
+    }
+
+    /// Four voters as version 3003 lists them, with the steward.
+    fn four(is_pinned: bool, warrants: &[By]) -> Self {
+        Self::of(Voters::new((0..4).map(voter)).with_steward(Some(voter(STEWARD).peer), is_pinned), true, warrants)
+    }
+
+    fn of(voters: Voters, has_steward: bool, warrants: &[By]) -> Self {
         let mut charter = Charter::clone(&CHARTER);
-        charter.clauses.steward = warrants.iter().any(|it| matches!(it, Steward(_))).then(|| voter(STEWARD).peer);
+        charter.clauses.steward = has_steward.then(|| voter(STEWARD).peer);
         let (mut log, head) = (AnchorLog::new(&charter, ORGANISER), Seal::genesis(&charter));
-        let handover = log.next(&head, RoundId::default(), head.checkpoint(), Some(Voters::new((0..size).map(voter))));
+        let handover = log.next(&head, RoundId::default(), head.checkpoint(), Some(voters));
         decide(&mut log, handover, false);
         let sign = |by: &By| {
             let (id, key, signers) = match *by {
@@ -42,7 +53,7 @@ impl Case {
             let draft = log.draft_warrant(id, signers.iter().map(|&it| voter(it).peer), log.voters().clone());
             Warrant { signature: FakeSigner(key).sign(&draft.digest()), ..draft }
         };
-        Self { warrants: warrants.iter().map(sign).collect(), log }
+        Self { warrants: warrants.iter().map(sign).collect(), log, has_steward }
     }
 
     /// What one peer says that is given all the warrants in turn.
@@ -56,7 +67,8 @@ impl Case {
         let mut model = Voting::new(self.log.voters().list().len(), &[], 2);
         faulty.iter().for_each(|&index| model.kinds[index] = kind);
         (model.rules, model.warrants, model.steward) =
-            (rules, self.warrants.clone(), self.log.steward().map(|_| STEWARD));
+            (rules, self.warrants.clone(), self.has_steward.then_some(STEWARD));
+        model.voters = self.log.voters().clone();
         model
     }
 
@@ -151,4 +163,38 @@ fn a_steward_that_has_restarted_must_not_count_under_its_own_warrants() {
 fn a_stewards_warrant_with_no_signer_to_spare_bears_no_old_disk_among_them() {
     let fewest = Case::new(4, &[Steward(&[0, 1])]);
     fewest.forks(&[1], Kind::MayRevert, Rules::Real).forks(&[STEWARD], Kind::MayRevert, Rules::Real);
+}
+
+#[test]
+fn a_pinned_list_bears_any_one_old_disk_and_the_lost_files_of_all_but_one() {
+    let pinned = Case::four(true, &[]);
+    pinned.bears(&[STEWARD], Kind::MayRevert).bears(&[1], Kind::MayRevert).bears(&[1], Kind::Liar);
+    pinned.bears(&[1, 2, 3], Kind::MayBeRestored).bears(&[STEWARD, 1], Kind::MayBeRestored);
+    pinned.forks(&[STEWARD, 1], Kind::MayRevert, Rules::Real);
+}
+
+#[test]
+fn a_warrant_of_the_pinned_steward_alone_meets_every_quorum_only_by_the_pin() {
+    let forced = Case::four(true, &[Organiser(&[STEWARD])]);
+    forced.bears(&[1, 2], Kind::OldDisk).bears(&[STEWARD], Kind::MayBeRestored).bears(&[STEWARD], Kind::MayForget);
+    forced.forks(&[], Kind::Honest, Rules::AnyQuorumDespiteThePin);
+    let without_it = Case::four(true, &[Organiser(&[1, 2, 3]), Organiser(&[STEWARD])]);
+    without_it.forks(&[], Kind::Honest, Rules::Real);
+    assert_eq!(Case::four(true, &[Organiser(&[1, 2, 3])]).verdict(), Err(WarrantError::NotBlocking));
+}
+
+/// That is why `recover` signs no such warrant unless it is forced.
+#[test]
+fn a_warrant_of_the_pinned_steward_and_one_other_does_not_bear_the_stewards_snapshot() {
+    Case::four(true, &[Organiser(&[STEWARD, 1])]).forks(&[STEWARD], Kind::MayRevert, Rules::Real);
+}
+
+#[test]
+fn the_steward_signs_no_warrant_for_a_list_of_four_from_version_3003() {
+    for is_pinned in [false, true] {
+        assert_eq!(Case::four(is_pinned, &[Steward(&[0, 1, 2])]).verdict(), Err(WarrantError::Unsigned));
+    }
+    // So the organiser's need not include it.
+    Case::four(false, &[Organiser(&[2, 3])]).bears(&[STEWARD], Kind::OldDisk);
+    Case::four(false, &[Organiser(&[2, 3]), Steward(&[0, 1])]).forks(&[], Kind::Honest, Rules::Real);
 }

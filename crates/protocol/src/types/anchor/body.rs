@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::log::{MAX_SUPERSEDED, Warrant};
+use super::stewardship::Stewardship;
 use super::trail::Trail;
 use super::voters::{HOLDERS, Voter, Voters};
 use super::votes::Certificate;
@@ -322,6 +323,11 @@ impl AnchorBody {
     /// The hash that names it, and that its voters or the organiser sign.
     pub fn hash(&self) -> Hash {
         Hash::of_value("anchor", self)
+    }
+
+    /// Whether it has a list of voters that no release before version 3003 can read.
+    pub fn states_stewardship(&self) -> bool {
+        self.voters.iter().any(|voters| voters.stewardship() != Stewardship::Warrants)
     }
 
     /// Whether the organiser signed it.

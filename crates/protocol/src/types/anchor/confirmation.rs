@@ -72,7 +72,8 @@ fn miss_nothing(
 }
 
 /// Whether `voters` block without any one of them. Each comes with whether it [is current](Knowledge::is_current), and
-/// a majority of the `list` need not spare those that are. Nor need the steward of two, without which the other can do nothing.
+/// a majority of the `list` need not spare those that are. Nor need a steward without which the others can do
+/// nothing: one that is pinned, or one of two.
 fn are_enough(
     list: &Voters,
     voters: impl Iterator<Item = (PeerKey, bool)>,
@@ -80,8 +81,9 @@ fn are_enough(
 ) -> bool {
     let voters = BTreeMap::from_iter(voters);
     let is_majority = 2 * voters.keys().filter(|peer| list.get(peer).is_some()).count() > list.list().len();
-    let is_steward_of_two = list.list().len() == 2 && !block(&|peer| !voters.contains_key(peer));
-    let mut spared = voters.iter().filter(|(_, is_current)| !((is_majority || is_steward_of_two) && **is_current));
+    let has_needed_steward =
+        (list.pinned().is_some() || list.list().len() == 2) && !block(&|peer| !voters.contains_key(peer));
+    let mut spared = voters.iter().filter(|(_, is_current)| !((is_majority || has_needed_steward) && **is_current));
     block(&|peer| voters.contains_key(peer))
         && spared.all(|(one, _)| block(&|peer| peer != one && voters.contains_key(peer)))
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{AnchorId, AnchorLog, Lock, Voter};
-use crate::types::branch::{Checkpoint, Rank};
-use crate::types::ids::{Epoch, FileId};
+use crate::types::branch::Checkpoint;
+use crate::types::ids::FileId;
 use crate::types::seal::Seal;
 
 /// An anchor's floor, with what it takes to tell whether a seal goes on from there.
@@ -15,12 +15,6 @@ pub struct Floor {
 }
 
 impl Floor {
-    /// The answer if a voter is in doubt: anything may have been saved, so this is under no seal.
-    pub(crate) fn unknown() -> Self {
-        let rank = Rank { rollback: u64::MAX, closed: u64::MAX, epoch: Epoch(u64::MAX), ..Rank::default() };
-        Self { checkpoint: Checkpoint { rank, state: Default::default() }, rollback: u64::MAX }
-    }
-
     /// Whether `seal` is this floor, or descends from it and has not been undone.
     pub fn is_under(&self, seal: &Seal) -> bool {
         let descends = seal.has_behind_it(self.checkpoint.rank) || seal.proves_descent_from(&self.checkpoint);
@@ -34,12 +28,14 @@ pub struct Recollection {
     file: FileId,
     /// It has precommitted no later anchor that moves the floor or changes the voters.
     up_to: AnchorId,
+    /// Whether its disk is known not to be an old one. The kind of message says that.
+    #[serde(skip)]
+    is_current: bool,
 }
 
 impl Recollection {
-    /// That of a voter that may have precommitted any anchor, and forgotten it.
-    pub(crate) fn in_doubt(file: FileId) -> Self {
-        Self { file, up_to: AnchorId { era: u64::MAX, number: u64::MAX } }
+    pub(crate) fn of_current_voter(self) -> Self {
+        Self { is_current: true, ..self }
     }
 }
 
@@ -51,14 +47,17 @@ impl AnchorLog {
 
     /// A lock counts, since a leader that is cut off may have made its anchor, and told its user that the floor is saved.
     pub(crate) fn recollection(&self, file: FileId, lock: Option<&Lock>) -> Recollection {
-        Recollection { file, up_to: lock.filter(|it| self.is_changed_by(it)).map_or(self.id(), |lock| lock.body.id) }
+        let up_to = lock.filter(|it| self.is_changed_by(it)).map_or(self.id(), |lock| lock.body.id);
+        Recollection { file, up_to, is_current: false }
     }
 
     /// This log's floor, if what the voters have `said` shows that there was no later one when they were asked.
     pub(crate) fn floor_by(&self, said: impl Fn(&Voter) -> Option<Recollection>) -> Option<Floor> {
         let knows_no_more =
             |voter: &Voter| said(voter).is_some_and(|it| it.file == voter.file && it.up_to <= self.id());
-        self.suffice(|voter| knows_no_more(voter).then_some(false)).then(|| self.floor())
+        let speaks_for_all = |pinned: &Voter| knows_no_more(pinned) && said(pinned).is_some_and(|it| it.is_current);
+        let are_enough = self.suffice(|voter| knows_no_more(voter).then_some(false));
+        (are_enough || self.voters().pinned().is_some_and(speaks_for_all)).then(|| self.floor())
     }
 
     pub(crate) fn floor(&self) -> Floor {

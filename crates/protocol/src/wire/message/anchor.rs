@@ -50,8 +50,7 @@ pub enum AnchorMessage {
     Amendments(Amendments),
     /// Part of a read of the floor, with the number of the question. From version 3001.
     Read(u64, Read),
-    /// It goes before each report of a voter that, since its start, lets the voters be no more than two. From version 3001.
-    /// It also goes before any anchor that was made on such a voter's word.
+    /// Releases of versions 3001 and 3002 send it. It is ignored.
     InDoubt,
     /// Asks for the text that an amendment names by this digest. One who lacks it does not answer. From version 3003.
     AskJob(Hash),
@@ -70,6 +69,8 @@ pub enum Read {
     Poll,
     /// The voter's answer.
     Polled(Recollection),
+    /// That of a pinned steward whose disk is known not to be an old one. No other is needed. From version 3003.
+    PolledPinned(Recollection),
 }
 
 /// The roles through which a question about the floor goes, in order.

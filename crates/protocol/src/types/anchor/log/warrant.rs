@@ -15,10 +15,6 @@ use crate::types::ids::PeerKey;
 use crate::types::keys::{Signature, Verifier};
 use crate::types::plan::Plan;
 
-/// The steward signs warrants only for so many voters or fewer. A warrant bears fewer liars and old disks than a quorum, and
-/// the organiser's must include the steward. Larger swarms seldom lose their quorum, and keep their slack instead.
-const MAX_STEWARDED: usize = 7;
-
 /// See the [module](self).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Warrant {
@@ -70,11 +66,6 @@ impl Warrant {
 }
 
 impl Voters {
-    /// The charter's steward, if it may sign warrants for these voters.
-    pub(crate) fn stewarded_by(&self, steward: Option<PeerKey>) -> Option<PeerKey> {
-        steward.filter(|peer| self.get(peer).is_some() && self.list().len() <= MAX_STEWARDED)
-    }
-
     /// The fewest signers that the steward's warrant may have. Were it enough alone among three, the other two could never go
     /// on without it, nor with its folder restored from a backup.
     pub(crate) fn fewest_with_steward(&self) -> usize {
@@ -90,11 +81,18 @@ impl Voters {
     /// have decided by themselves, under a warrant that they have forgotten too.
     pub(crate) fn have_quorum(&self, steward: Option<PeerKey>, forgot: impl Fn(&Voter) -> Option<bool>) -> bool {
         let is_marked = |peer: &PeerKey| self.get(peer).and_then(&forgot) == Some(true);
-        self.suffice(self.list().iter().filter_map(&forgot)) && !self.are_blocked_by(steward, is_marked)
+        self.suffice(self.list().iter().filter_map(&forgot))
+            && self.pinned().is_none_or(|pinned| forgot(pinned).is_some())
+            && !self.are_blocked_by(steward, is_marked)
     }
 
     /// Whether the voters who are not `included` could make no anchor, as a quorum or under a warrant of the `steward`.
+    ///
+    /// No set without a pinned voter counts. So every warrant has that voter as a signer, as every quorum does.
     pub(crate) fn are_blocked_by(&self, steward: Option<PeerKey>, included: impl Fn(&PeerKey) -> bool) -> bool {
+        if let Some(pinned) = self.pinned() {
+            return included(&pinned.peer);
+        }
         let others = self.list().iter().filter(|voter| !included(&voter.peer)).count();
         let lacks_steward = self.stewarded_by(steward).is_some_and(|steward| !included(&steward));
         others < if lacks_steward { self.fewest_with_steward() } else { self.quorum() }
@@ -124,6 +122,12 @@ impl AnchorLog {
     /// The peer that may sign warrants for the present voters, beside the organiser.
     pub fn steward(&self) -> Option<PeerKey> {
         self.voters().stewarded_by(self.steward)
+    }
+
+    /// The steward, if no anchor can be made without it: it is pinned, or one of two.
+    pub(crate) fn needed_steward(&self) -> Option<PeerKey> {
+        let of_two = self.steward().filter(|_| !self.voters().can_save());
+        self.voters().pinned().map(|voter| voter.peer).or(of_two)
     }
 
     /// Whether a voter could have handed over with no other's vote, since there were last enough voters to save.

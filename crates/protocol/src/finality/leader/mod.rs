@@ -3,6 +3,9 @@
 //! Any member that can be dialled will do, so voters who cannot reach each other can still agree. Nothing that it does
 //! can make two anchors conflict.
 
+mod next_voters;
+
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +14,7 @@ use swarmstep_tensor::Hash;
 
 use super::follower::{is_for_next, is_genuine};
 use super::nonces::Nonces;
-use super::{Position, doubt, resignations};
+use super::{Position, resignations};
 use crate::membership::lobby::PATROL;
 use crate::runtime::context::Context;
 use crate::runtime::recent_rounds::Rounds;
@@ -37,8 +40,6 @@ const MAX_OTHERS: usize = 4 * MAX_VOTERS;
 const TOGETHER: Duration = ms(250);
 /// If the rest are no quorum, they are given this long to resign too, as in a swarm that is being switched off.
 const SWITCH_OFF: Duration = ms(1500);
-/// While the rest are a quorum, a resignation brings on a handover only after this long, as an absence would.
-const RESIGNATION_WAITS: Duration = ms(15_000);
 
 struct Reporter {
     id: PeerId,
@@ -56,8 +57,6 @@ pub(super) struct Leader {
     reporters: BTreeMap<PeerKey, Reporter>,
     /// They go with the next anchor that is due, and bring on none.
     pub nonces: Nonces,
-    /// When each voter last said that it is in [`doubt`].
-    doubters: BTreeMap<PeerKey, Time>,
     /// The latest that it has made or been told of.
     lock: Option<Lock>,
     /// Its proposal, and when that last came further.
@@ -86,25 +85,6 @@ impl Leader {
     pub fn on_new_anchor(&mut self) {
         (self.lock, self.proposal, self.slow_ballot, self.last_ballot, self.decided_at) = Default::default();
         self.reporters.values_mut().for_each(|reporter| reporter.told = (None, None));
-    }
-
-    pub fn on_doubt(&mut self, cx: &Context, from: PeerKey) {
-        self.doubters.insert(from, cx.now);
-        // Others only pass the word on.
-        self.doubters.retain(|peer, _| cx.anchors.could_have_gone_on_alone(*peer));
-    }
-
-    /// Whether a voter has said that it is in doubt, at about the time of its last report.
-    pub fn has_doubter(&self) -> bool {
-        self.doubters.iter().any(|(peer, at)| self.reporters.get(peer).is_some_and(|it| it.at < *at + SILENCE))
-    }
-
-    /// Whether the voters would let `next` succeed them. A proposal that they refuse would hold up every anchor.
-    fn is_allowed(&self, cx: &Context, next: &Voters) -> bool {
-        let mut doubters = self.doubters.iter().filter(|(_, at)| cx.since(**at) < SILENCE);
-        let is_doubted =
-            !cx.anchors.voters().can_save() && doubters.any(|(it, _)| !doubt::allows(&cx.anchors, it, next));
-        cx.anchors.shares_places_fairly(next) && !is_doubted || doubt::is_organisers(&cx.anchors, next)
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: PeerId, mut report: Report) {
@@ -171,12 +151,29 @@ impl Leader {
                 self.stalled_handover = (failed.body.head != cx.anchors.newest().head).then(|| cx.anchors.handover());
             }
         }
+        // Leaders change with each resignation, and the leavers are gone before a ballot's life is over.
+        if self.proposal.as_ref().is_some_and(|(proposal, _)| self.is_outvoted(cx, proposal)) {
+            self.proposal = None;
+        }
         if self.proposal.is_none() {
             self.proposal = self.propose(cx, position, rounds).map(|proposal| (proposal, cx.now));
         }
         let releases = self.releases(cx, position);
         self.call(cx, releases);
         None
+    }
+
+    /// Whether a quorum reports here, and so many of it have prevoted for another leader that only a later ballot will do.
+    fn is_outvoted(&self, cx: &Context, proposal: &AnchorProposal) -> bool {
+        let value = LazyCell::new(|| proposal.body.hash());
+        let is_against = |report: &Report| {
+            report
+                .prevote
+                .is_some_and(|it| it.ballot > proposal.ballot || it.ballot == proposal.ballot && it.value != *value)
+        };
+        Some(proposal.ballot) > self.lock_ballot()
+            && !self.suffice(cx, |report| (!is_against(report)).then_some(report.forgot))
+            && self.suffice(cx, |report| Some(report.forgot))
     }
 
     /// Whether a quorum has voted in this ballot, and some have yet to write that down.
@@ -212,145 +209,8 @@ impl Leader {
             let ready = self.willing(cx).filter(|(_, report)| report.able || report.consent.is_some());
             ready.filter(|(voter, _)| next.get(&voter.peer) == Some(voter)).count() >= next.quorum()
         };
-        cx.anchors
-            .warrants()
-            .iter()
-            .map(|it| &it.next)
-            .filter(|next| self.is_allowed(cx, next))
-            .rfind(is_ready)
-            .cloned()
-    }
-
-    /// Whether a voter has resigned, and has not consented to vote after all.
-    fn has_resigned(&self, cx: &Context, peer: &PeerKey) -> bool {
-        cx.resignations.has(peer) && self.reporters.get(peer).is_none_or(|it| it.report.consent.is_none())
-    }
-
-    /// Notes whether the voters who have not resigned are a quorum, and if not tells the nominees, and the voters who
-    /// do not report here. Those may follow another leader for want of knowing who has resigned.
-    fn count_remaining(&mut self, cx: &mut Context, position: &Position) {
-        let (voters, resigned) = (cx.anchors.voters(), cx.resignations.list().len());
-        let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !self.has_resigned(cx, &it.peer));
-        let is_short = !voters.suffice(remaining.filter_map(|(_, it)| Some(it?.forgot))) && resigned > 0;
-        // Leaders leave too, and the wait must not begin again with each.
-        let known_since = || cx.resignations.short_since(voters, position.plan);
-        self.short_since = is_short.then(|| self.short_since.or_else(known_since).unwrap_or(cx.now));
-        if is_short && self.recruiting.is_due(cx, HEARTBEAT, resigned, false) {
-            let voters = cx.anchors.voters();
-            let mut needed = voters.nominees(position.plan, &cx.resignations);
-            needed.extend(voters.list().iter().map(|voter| voter.peer));
-            let unheard = needed.iter().filter(|peer| !self.reporters.contains_key(peer));
-            for info in unheard.filter_map(|peer| position.plan.info_of(peer)) {
-                resignations::tell(cx, info.contact, false);
-            }
-        }
-    }
-
-    /// Whether a voter keeps its place, unless it has resigned.
-    fn stays(&self, voter: &Voter, position: &Position) -> bool {
-        // A proposal may have failed because the others hear a voter that this peer does not.
-        let has_failed = self.last_ballot > Ballot::default();
-        has_failed || voter.is_in(position.plan) || self.reporters.contains_key(&voter.peer)
-    }
-
-    /// Whether those who have resigned may go: the rest are a quorum, or no handover could make them one.
-    fn releases(&self, cx: &Context, position: &Position) -> bool {
-        let (voters, resigned) = (cx.anchors.voters(), |voter: &Voter| self.has_resigned(cx, &voter.peer));
-        let is_lost = |peer: &PeerKey| position.plan.info_of(peer).is_none_or(|info| cx.was_lost(info.contact.id));
-        self.short_since.is_none()
-            || voters
-                .unrevoked(&*cx.passes)
-                .succeed_without(resigned, |voter| self.stays(voter, position), &[])
-                .is_none()
-                && voters.nominees(position.plan, &cx.resignations).iter().all(is_lost)
-                && self.left_with_steward(cx, position, &[]).is_none()
-    }
-
-    /// The next voters if all leave but the steward and two others at most. A steward that is left alone keeps one leaver,
-    /// since a sole voter's old disk would be a quorum.
-    fn left_with_steward(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
-        let steward = cx.charter.clauses.steward.filter(|peer| self.is_staying(cx, peer))?;
-        let old = cx.anchors.voters().unrevoked(&*cx.passes);
-        let keeping = |leaver: Option<&Voter>| {
-            let stays = |it: &Voter| Some(it) == leaver || self.stays(it, position) && !self.has_resigned(cx, &it.peer);
-            old.left_with(&steward, stays, consenting)
-        };
-        let leaver = old.list().iter().find(|voter| self.has_resigned(cx, &voter.peer));
-        keeping(None).or_else(|| keeping(leaver)).filter(|next| next != cx.anchors.voters())
-    }
-
-    /// Whether a peer has just reported, and has not resigned.
-    fn is_staying(&self, cx: &Context, peer: &PeerKey) -> bool {
-        self.reporters.get(peer).is_some_and(|it| cx.since(it.at) < SWITCH_OFF) && !self.has_resigned(cx, peer)
-    }
-
-    /// Whether a quorum of these voters has just reported, and has not resigned. Those who died without a word have not
-    /// resigned either, and may still be in the roster, but to hand them the votes would end the run.
-    fn can_go_on(&self, cx: &Context, next: &Voters) -> bool {
-        next.list().iter().filter(|voter| self.is_staying(cx, &voter.peer)).count() >= next.quorum()
-    }
-
-    /// Whether a quorum of these voters is new, or able to vote now. It may not be when a fourth invitation takes the
-    /// places of the other machines, and then the present voters had better go on. So that takes one more than a quorum,
-    /// and none counts who is stuck behind the others: it is able to vote only until the next seal.
-    fn could_anchor(&self, cx: &Context, next: &Voters) -> bool {
-        let (mut unable, mut stuck, mut unseats) = (0, 0, false);
-        for (voter, report) in cx.anchors.voters().list().iter().zip(self.voting(cx)) {
-            let is_able = report.is_some() && !self.has_resigned(cx, &voter.peer);
-            let is_kept = next.get(&voter.peer).is_some();
-            unable += usize::from(is_kept && !is_able);
-            stuck += usize::from(is_kept && is_able && cx.witnesses.lacks_anchored_head(cx, &voter.peer));
-            unseats |= is_able && !is_kept;
-        }
-        next.list().len() - unable >= next.quorum() + if unseats { 1 + stuck } else { 0 }
-    }
-
-    /// The next voters and the consents that they take, if a handover is due. While one that brings in an invitation has
-    /// to wait, the machines of the others still replace each other.
-    fn handover(&self, cx: &Context, position: &Position) -> Option<(Voters, Vec<Consent>)> {
-        let with = |mut consents: Vec<Consent>| loop {
-            let next = self.next_voters(cx, position, &consenting(&consents))?;
-            if self.is_allowed(cx, &next) {
-                return Some((next, consents));
-            }
-            consents.pop()?;
-        };
-        let (consents, old) = (self.consents(cx, position), cx.anchors.voters().list());
-        let is_listed = |consent: &&Consent| old.iter().any(|voter| voter.invitation == consent.voter.invitation);
-        let of_listed = Vec::from_iter(consents.iter().filter(is_listed).cloned());
-        with(consents).or_else(|| with(of_listed))
-    }
-
-    /// Who should vote next, if that is worth a handover.
-    fn next_voters(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
-        let (old, stays) = (cx.anchors.voters(), |voter: &Voter| self.stays(voter, position));
-        let without_those_older = |wait: Duration| {
-            let is_older = |peer: &PeerKey| cx.resignations.age(cx.now, peer).is_some_and(|age| age >= wait);
-            let resigned = |voter: &Voter| self.has_resigned(cx, &voter.peer) && is_older(&voter.peer);
-            let old = old.unrevoked(&*cx.passes);
-            let next = old.succeed_without(resigned, stays, consenting).filter(|next| self.can_go_on(cx, next));
-            next.unwrap_or_else(|| old.succeed(stays, consenting))
-        };
-        let next = without_those_older(Duration::ZERO);
-        // Only a handover voids a resignation, so that is worth one even if it changes nobody.
-        let withdraws = consenting.iter().any(|voter| cx.resignations.has(&voter.peer));
-        // Peers keep every handover, and one that was long away needs its trail.
-        let keeps_trail = cx.anchors.is_about_to_forget();
-        let seats_steward =
-            cx.charter.clauses.steward.is_some_and(|it| old.get(&it).is_none() && next.get(&it).is_some());
-        let is_worth_it = || {
-            withdraws
-                || keeps_trail
-                || seats_steward
-                || old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS))
-        };
-        let is_due = match self.short_since {
-            Some(since) => cx.since(since) > SWITCH_OFF && next != *old && self.can_go_on(cx, &next),
-            None => is_worth_it() && self.could_anchor(cx, &next),
-        };
-        let is_bedtime = self.short_since.is_some_and(|since| cx.since(since) > SWITCH_OFF);
-        let at_bedtime = || self.left_with_steward(cx, position, consenting).filter(|_| is_bedtime);
-        (is_due || old.has_revoked(&*cx.passes)).then_some(next).or_else(at_bedtime)
+        let is_allowed = |it: &&Warrant| it.id != Warrant::BY_STEWARD || cx.anchors.shares_places_fairly(&it.next);
+        cx.anchors.warrants().iter().filter(is_allowed).map(|it| &it.next).rfind(is_ready).cloned()
     }
 
     fn lock_ballot(&self) -> Option<Ballot> {
@@ -531,10 +391,6 @@ fn passes_state_on(cx: &Context, body: &AnchorBody, prevotes: &Certificate) -> b
     body.voters
         .as_ref()
         .is_none_or(|next| silent.filter(|(it, _)| next.get(&it.peer).is_some()).count() < next.quorum())
-}
-
-fn consenting(consents: &[Consent]) -> Vec<Voter> {
-    consents.iter().map(|consent| consent.voter).collect()
 }
 
 /// Whether the signatures in a report are `from`'s. Those that were in the last one are not checked again.
