@@ -19,6 +19,7 @@ A close is never taken back, and `go_on_alone` asks for no proof, so those need 
 ## Cost
 
 The peer cannot tell a cut from voters who have been switched off. So a slow loop that outlasts them waits for a minute (`patience_s`), and then gets `StoppedError`, where it used to be told `ended`.
+A pinned steward answers alone, so the first peer is enough. Before the pin, one of four trials beside the first peer got that error.
 
 ## Tests
 
