@@ -127,12 +127,14 @@ fn do_amendments_outlast(is_rollback: bool, is_named: bool, seed: u64, loner: us
 }
 
 fn check_amendments_outlast(is_rollback: bool) {
-    let mut cases = (0..2).flat_map(|seed| (0..=LONER).map(move |loner| (seed, loner)));
-    for (seed, loner) in cases.clone() {
+    let cases = |seeds| (0..seeds).flat_map(|seed| (0..=LONER).map(move |loner| (seed, loner)));
+    // Who seals first follows from the roles, which any change to what is hashed can move.
+    let lost = cases(8).find(|&(seed, loner)| !do_amendments_outlast(is_rollback, false, seed, loner));
+    let lost = lost.expect("the rival never wins under an order that names no list, so this shows nothing");
+    println!("with no list the rival wins in {lost:?}");
+    for (seed, loner) in cases(2).filter(|case| *case != lost).chain([lost]) {
         assert!(do_amendments_outlast(is_rollback, true, seed, loner), "seed {seed}, peer {loner}");
     }
-    let is_lost = |(seed, loner)| !do_amendments_outlast(is_rollback, false, seed, loner);
-    assert!(cases.any(is_lost), "the rival never wins under an order that names no list, so this shows nothing");
 }
 
 #[test]
