@@ -44,12 +44,13 @@ fn two_of_five_voters_can_be_revoked_in_a_row() {
     assert!(said.iter().all(|said| said.contains("No voter is revoked")), "{said:?}");
 }
 
-/// Ada and Ben, once the first peer has gone for good and they are the only voters.
+/// Ada and Ben, once the first peer has gone for good and a recovery has made them the only voters.
 fn pair() -> (Run, Vec<Helper>) {
     let (run, mut helpers) = swarm(&["ada", "ben"]);
     std::fs::write(run.path("office/peers"), &helpers[0].place).unwrap();
     let first = helpers.pop().unwrap();
-    first.program.signal(Signal::SIGTERM);
+    first.program.signal(Signal::SIGKILL);
+    run.succeed("recover --dir office --yes --force");
     eventually("two voters", || voters_known_to(&run, "ada").filter(|&voters| voters == 2));
     (run, helpers)
 }
@@ -66,16 +67,17 @@ fn the_other_goes_on_when_one_of_two_voters_is_revoked() {
 fn a_copy_of_the_folder_signs_no_warrant_and_says_that_the_saving_may_have_ended() {
     let (run, _helpers) = pair();
     copy_office(&run);
-    let said = run.succeed("revoke ben --dir copy");
-    assert!(said.contains("THE SAVING MAY HAVE ENDED") && !run.path("copy/warrants").exists(), "{said}");
+    let warrants = || std::fs::read(run.path("copy/warrants")).unwrap();
+    let (before, said) = (warrants(), run.succeed("revoke ben --dir copy"));
+    assert!(said.contains("THE SAVING MAY HAVE ENDED") && warrants() == before, "{said}");
 }
 
 #[test]
 fn revoke_says_that_the_saving_may_have_ended_if_no_voter_can_confirm_the_list() {
-    let (run, helpers) = swarm(&["ben"]);
+    let (run, helpers) = swarm(&["ben", "cleo"]);
     run.succeed(&format!("invite ada --dir office --no-vote --peer {}", helpers[0].place));
     let ada = run.join("ada", &helpers[0], "");
-    eventually("ada to know the voters", || voters_known_to(&run, "ada").filter(|&voters| voters == 2));
+    eventually("ada to know the voters", || voters_known_to(&run, "ada").filter(|&voters| voters == 3));
     drop(helpers);
     let said = run.succeed(&format!("revoke ben --dir office --peer {}", ada.place));
     assert!(said.contains("THE SAVING MAY HAVE ENDED") && !said.contains("NOTHING"), "{said}");
