@@ -15,7 +15,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [one-history](one-history.md) | how the longest branch lost saved checkpoints, and the anchors that replaced it |
 | [bounded-waits](bounded-waits.md) | why the voters wait a minute for up to 100 backed updates, and for ever beyond that |
 | [warrants](warrants.md) | why a recovery goes through the log, and the forks that the model found |
-| [one-promise-about-disks](one-promise-about-disks.md) | `backed` says nothing of disks, and the minute after a power-off is 20 s |
+| [one-promise-about-disks](one-promise-about-disks.md) | `backed` says nothing of disks, and the minute after a power-off is 20 to 40 s |
 | [restart-token](restart-token.md) | telling a restart from a snapshot by a token in the machine's memory |
 | [the-pin](the-pin.md) | how a small swarm gets through a reboot with no person, and what saving then waits for |
 | [steward](steward.md) | the peer that signs warrants for a small swarm, and the slack that this costs |

@@ -31,6 +31,9 @@ The minute could also begin again, with each try for the head, each order and ea
 | 20 s from when a voter first has a state | Built first. A machine that boots before its network uses that time up alone, so there was no wait at all when the voters met. Three tests showed it |
 | **20 s from when it first meets enough others, once in a life** | Chosen. One of those rules stays, in two lines: a voter does not wait once a quorum has anchored a round that seats it. Without it LATE 30's test failed |
 
+An independent review refused 20 s for absent *voters*: the test of two snapshots among four had kept every saved checkpoint with the sound voter 50 s late, and now only with 10 s.
+That wait guards what is saved, so it should take all that promise 4 leaves. A quorum now waits for them until 40 s after each one's start. That overlaps the search and the muster, however long those take.
+
 We also took out the wait while the only dialable peer's disk hangs, and put it back: without it the swarm had not gone on 60 s after a sound peer came, in the first seed tried.
 
 ## Results
@@ -40,14 +43,18 @@ Six voters lose power, and five are back 10 s later. These are the seconds from 
 | | least | median | most |
 | --- | --- | --- | --- |
 | c82c81d5 | 69.5 | 70.9 | 71.3 |
-| now | 29.4 | 31.0 | 31.2 |
+| 20 s for all | 29.4 | 31.0 | 31.2 |
+| now, with 40 s for voters | 41.7 | 42.0 | 42.0 |
 
-In the play that we traced, 9 s went on finding each other, 20 on the wait, and 2 on the anchor. The checker has lost the excuses `blackouts_minute`, `blackout_loss` and `voters_restarted`.
+On real peers, one play each took 71.4 s at c82c81d5, 31.2 s with 20 s for all, and 42.0 s now.
+With 20 s for all, 9 s went on finding each other, 20 on the wait, and 2 on the anchor. The checker has lost the excuses `blackouts_minute`, `blackout_loss` and `voters_restarted`.
+
+300 new storms (11200000.., without `several-groups`, before the steward was pinned) broke no promise. Six forked their logs by old disks, which the checker excuses. We did not count the forks that the same seeds have with the minute.
 
 One replaced test had a peer that fetched nothing for a minute. We suspected the new rule, and then the donors' quota. The test's cut had dropped chunks without closing their connections, which no driver does, and its longer cut had hidden that.
 
 ## What it costs
 
-- A holder that is 20 to 60 s late after a power-off no longer saves its epochs from being computed again. That is up to a checkpoint's interval, and at most 100 updates.
-- **More old disks than a quorum bears now fork the log if the sound voters are 20 s late, where they had a minute.** One snapshot never does, nor does a folder that was restored by copying.
+- A holder that is over 20 s late, or 40 s if it votes, after a power-off no longer saves its epochs from being computed again. That is up to a checkpoint's interval, and at most 100 updates.
+- **More old disks than a quorum bears now fork the log if the sound voters are over 30 to 40 s late, where they had a minute.** One snapshot never does, nor does a folder that was restored by copying.
 - A journal whose earlier file has been deleted or has rotted is found out only at the next start, or replaced at its next base.

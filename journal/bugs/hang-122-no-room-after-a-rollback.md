@@ -28,3 +28,4 @@ ten minutes for such room to come back. The test above missed it, since its disk
 A holder now waits only while the others can save without it. If they cannot, it takes the room for gone after 30 s, and makes room as after the ten minutes (`storage/relief.rs`).
 So in a run of three, a shortage of over 30 s costs that holder a few older checkpoints, the least useful first.
 The tests are `a_shortage_that_stops_the_saving_is_not_waited_out_and_costs_few_checkpoints` and `so_do_disks_that_had_room_until_another_program_took_it`, and both failed before.
+On real peers the script and its control now save again after 36 and 47 s.

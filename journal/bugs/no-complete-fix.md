@@ -72,7 +72,7 @@ Test: `no_peer_serves_ten_times_the_lookups_of_the_median_one`. The freezes and 
 
 ## LIMIT 11: the minute for an absent voter is the whole of promise 4's
 
-This is no longer so: the wait is 20 s ([one-promise-about-disks](../one-promise-about-disks.md)). Up to c82c81d5 a quorum waited a minute after a blackout for any voter that was away, so its first answers came just after 60 s.
+This is no longer so: the wait is 40 s ([one-promise-about-disks](../one-promise-about-disks.md)). Up to c82c81d5 a quorum waited a minute after a blackout for any voter that was away, so its first answers came just after 60 s.
 
 ## LIMIT 12: voters cannot know of a forced recovery that they have missed
 

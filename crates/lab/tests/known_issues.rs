@@ -244,9 +244,9 @@ fn after_a_blackout_all_are_in_step_well_within_a_minute_though_a_voter_stays_aw
                   { at_s = 60, do = 'kill', class = 'back', share = 1.0, for_s = 10 }";
     let is_in_time = plays(RUN, &[class("back", 5, 0), class("away", 1, 0)], events, 160).all(|played| {
         let first_s = told(&played, "back").map(|(t, ..)| t).find(|&t| t > 70.0);
-        first_s.expect("they go on") <= 105.0
+        first_s.expect("they go on") <= 115.0
     });
-    assert!(is_in_time, "35 s after their start they have told no epoch");
+    assert!(is_in_time, "45 s after their start they have told no epoch");
 }
 
 /// Four peers on good links, and one that joins at 30 s on a link that takes 80 s for the state.

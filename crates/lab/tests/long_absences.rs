@@ -75,7 +75,7 @@ fn blackout_with_a_sleeper(seed: u64, wakes_at_s: f64) -> Played {
 
 #[test]
 fn a_sleeper_that_alone_has_the_backed_epochs_is_waited_for_and_is_heard_within_ten_seconds() {
-    for (seed, wakes_at_s) in (1..4).flat_map(|seed| [(seed, 95.0), (seed, 104.0)]) {
+    for (seed, wakes_at_s) in (1..4).flat_map(|seed| [(seed, 100.0), (seed, 124.0)]) {
         let played = blackout_with_a_sleeper(seed, wakes_at_s);
         let (made, lost) = made_and_lost(&played, 81.0);
         assert!(made > 10 && lost <= 1, "seed {seed}: of {made} updates, {lost} are lost");
@@ -92,11 +92,11 @@ fn a_sleeper_that_alone_has_the_backed_epochs_is_waited_for_and_is_heard_within_
 }
 
 #[test]
-fn the_swarm_goes_on_without_a_few_backed_epochs_if_their_sleeper_stays_away_for_over_twenty_seconds() {
+fn the_swarm_goes_on_without_a_few_backed_epochs_if_their_sleeper_stays_away_for_over_forty_seconds() {
     for seed in 1..4 {
-        let played = blackout_with_a_sleeper(seed, 135.0);
+        let played = blackout_with_a_sleeper(seed, 145.0);
         let is_anchor = |line: &&Line| line.t > 81.0 && matches!(line.entry, Entry::Anchored(_));
         let over_s = played.lines.iter().find(is_anchor).expect("the swarm goes on").t;
-        assert!((105.0..135.0).contains(&over_s), "seed {seed}: it goes on at {over_s} s");
+        assert!((125.0..145.0).contains(&over_s), "seed {seed}: it goes on at {over_s} s");
     }
 }

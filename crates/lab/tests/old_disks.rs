@@ -87,9 +87,9 @@ fn a_voter_whose_files_were_copied_back_is_seated_again_and_then_counts() {
 }
 
 #[test]
-fn snapshots_lose_nothing_saved_if_a_sound_voter_is_back_within_twenty_seconds_of_them() {
+fn snapshots_lose_nothing_saved_if_a_sound_voter_is_back_within_forty_seconds_of_them() {
     for seed in SEEDS {
-        let played = two_old_disks(seed, false, 15);
+        let played = two_old_disks(seed, false, 35);
         assert_keeps_all_and_saves_again(&played, 135.0);
         assert!(played.lines.iter().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Voters) }));
     }

@@ -139,17 +139,17 @@ fn nobody_waits_after_a_blackout_for_the_epochs_of_a_losing_branch_whose_holder_
     let classes = &[("a", 6, 6.0), ("b", 1, 120.0), ("c", 1, 6.0)];
     for played in (Story { classes, events, interventions: &[], calm_s: 125.0 }).play(None) {
         // The voter of class `c` never returns, so they wait for it, and for nothing else.
-        let waits = played.lines.iter().filter(|line| line.t > 139.0).filter_map(|line| match line.entry {
+        let waits = played.lines.iter().filter(|line| line.t > 154.0).filter_map(|line| match line.entry {
             Entry::Waiting { wait } => wait,
             _ => None,
         });
         assert!(waits.into_iter().all(|wait| wait == Wait::Voters));
         for peer in (0..6).map(|index| format!("a-{index}")) {
-            let own = played.lines.iter().filter(|line| line.t < 139.0 && line.peer.as_deref() == Some(&*peer));
+            let own = played.lines.iter().filter(|line| line.t < 154.0 && line.peer.as_deref() == Some(&*peer));
             let last = own.map(|line| &line.entry).rfind(|entry| matches!(entry, Entry::Waiting { .. }));
             assert_eq!(last, Some(&Entry::Waiting { wait: Some(Wait::Voters) }));
         }
-        assert!((144.0..174.0).contains(&first_answer_s(&played, "a", 124.0)));
+        assert!((164.0..184.0).contains(&first_answer_s(&played, "a", 124.0)));
     }
 }
 
@@ -227,7 +227,7 @@ fn a_swarm_without_over_a_hundred_backed_epochs_says_so_until_the_organiser_reco
 #[test]
 fn a_swarm_without_fewer_backed_epochs_goes_on_within_a_minute_after_its_quorum_is_back() {
     let answer_s = first_answer_s(&blackout_without_holders(0, 4, 120, &[]), "few", 100.02);
-    assert!((145.0..190.0).contains(&answer_s), "{answer_s}");
+    assert!((185.0..205.0).contains(&answer_s), "{answer_s}");
 }
 
 #[test]
@@ -235,7 +235,7 @@ fn a_peer_says_that_it_waits_for_as_long_as_a_quorum_that_came_back_later_does()
     let played = blackout_without_holders(1, 4, 120, &[]);
     let answer_s = first_answer_s(&played, "few", 100.02);
     let mut ends = played.lines.iter().filter(|line| matches!(line.entry, Entry::Waiting { wait: None }));
-    assert!(answer_s > 165.0 && ends.all(|line| line.t < 145.0 || line.t > answer_s - 10.0), "{answer_s}");
+    assert!(answer_s > 185.0 && ends.all(|line| line.t < 145.0 || line.t > answer_s - 10.0), "{answer_s}");
 }
 
 #[test]

@@ -227,12 +227,12 @@ impl fmt::Display for Wait {
             Self::NewerState { epoch } => write!(
                 f,
                 "waiting for a peer that has epoch {epoch}, which the run had reached: start the peers that were online \
-                 last. After 20 s the run goes on from the best state in reach"
+                 last. Within 40 s the run goes on from the best state in reach"
             ),
             Self::Voters { away } => write!(
                 f,
                 "waiting for the voters who are away ({away}), as they may know more of the run than the disks in reach: \
-                 start the peers that were online last. After 20 s the run goes on without them"
+                 start the peers that were online last. Within 40 s the run goes on without them"
             ),
             Self::Seat => f.write_str(
                 "waiting for a seat in the next round: after a start, this peer tells no epoch until a quorum has \

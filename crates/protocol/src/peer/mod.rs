@@ -87,6 +87,7 @@ pub struct Peer {
     checkpoints: Checkpoints,
     anchoring: Anchoring,
     clearance: Clearance,
+    started_at: Time,
     hearsay: Hearsay,
     /// When it last asked for anchors, and whether it has warned of a log that conflicts with its own.
     asked_anchors_at: Option<Time>,
@@ -164,6 +165,7 @@ impl Peer {
             checkpoints,
             anchoring,
             clearance: Clearance::default(),
+            started_at: now,
             hearsay: Hearsay::default(),
             asked_anchors_at: None,
             has_conflict: false,

@@ -21,9 +21,12 @@ use crate::wire::assurance::Assurance;
 use crate::wire::note::{Note, Wait};
 
 /// Machines that come back together do not all start in the same second. So for this long after it has first met enough
-/// others, a voter that has yet to answer leaves the absent time to bring a better state, or to show that its disk is old.
+/// others, a voter that has yet to answer leaves the absent time to bring a better state.
 /// No new round, branch or anchor begins that time again, so no chain of waits can outlast promise 4's minute.
 const START_GRACE: Duration = ms(20_000);
+/// A quorum that is on more old disks than it bears would fork the log, and only a voter who is away could show that. So
+/// after its start a voter waits for those as long as promise 4's minute allows, with a third of that left to go on.
+const VOTERS_GRACE: Duration = ms(40_000);
 /// How long a peer looks for a quorum in a run that may go on without one.
 const ALONE_AFTER: Duration = ms(60_000);
 
@@ -274,7 +277,7 @@ impl Peer {
         match self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| is_at_rest) {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
-            Some(Wait::NewerState { .. } | Wait::Voters { .. }) => self.is_in_grace(),
+            Some(Wait::NewerState { .. } | Wait::Voters { .. }) => self.is_in_grace() || self.awaits_voters(),
             // A round that slept through a blackout is running, and its roster may list the dead.
             _ => self.clearance.has_joined && self.is_in_grace() && self.cx.anchors.lacks_head(self.replica.tip()),
         }
@@ -289,6 +292,17 @@ impl Peer {
     fn is_in_grace(&self) -> bool {
         let Clearance { met_at, has_waited, .. } = self.clearance;
         !self.replica.has_announced() && !has_waited && met_at.is_none_or(|at| self.cx.since(at) < START_GRACE)
+    }
+
+    /// See [`VOTERS_GRACE`].
+    fn awaits_voters(&self) -> bool {
+        let log = &self.cx.anchors;
+        let may_fork = |plan: &Plan| {
+            lacks_quorum(log, plan).is_none() && log.voters().list().iter().any(|voter| is_away(plan, &voter.peer))
+        };
+        !self.clearance.has_waited
+            && self.cx.since(self.started_at) < VOTERS_GRACE
+            && self.round.as_ref().is_some_and(|round| may_fork(&round.plan))
     }
 
     /// The absent peers whose return could end its wait.

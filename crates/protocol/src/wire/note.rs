@@ -129,7 +129,8 @@ pub enum Wait {
         /// How far.
         epoch: Epoch,
     },
-    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts as long.
+    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts until 40 s after
+    /// their start.
     Voters {
         /// How many are away.
         away: u32,

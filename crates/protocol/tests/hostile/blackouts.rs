@@ -500,7 +500,7 @@ fn restarted_voters_go_on_without_a_few_backed_epochs_well_within_a_minute() {
         let rest = Vec::from_iter((0..8).filter(|index| !cut.contains(index)));
         let is_backed = |swarm: &Swarm| rest.iter().all(|&index| swarm.peer(index).snapshot().is_backed());
         assert!(!swarm.run(LATE, is_backed, |_, _| {}), "seed {seed}: they have not waited");
-        assert!(swarm.run(Duration::from_secs(40) - LATE, is_backed, |_, _| {}), "seed {seed}: they still wait");
+        assert!(swarm.run(Duration::from_secs(50) - LATE, is_backed, |_, _| {}), "seed {seed}: they still wait");
     }
 }
 
