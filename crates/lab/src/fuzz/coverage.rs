@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::reasons::Reasons;
 use crate::check::{Excuse, Limit};
 use crate::record::{Entry, Exit, History, Name};
 use crate::scenario::Deed;
@@ -20,6 +21,7 @@ pub struct Coverage {
     /// By kind, then by phase.
     faults: BTreeMap<String, BTreeMap<String, u64>>,
     tricks: BTreeMap<Trick, u64>,
+    reasons: Reasons,
     /// The runs that needed `recover`, by what for.
     recoveries: BTreeMap<Limit, u64>,
     /// Those of them in which no warrant would do.
@@ -37,6 +39,7 @@ impl Coverage {
     /// Counts one run.
     pub fn add(&mut self, seed: u64, played: &Played) {
         self.runs += 1;
+        self.reasons.add(seed, &played.lines);
         for used in &played.report.excuses {
             let (runs, lowest, evidence) = self.excuses.entry(used.excuse).or_insert((0, u64::MAX, String::new()));
             *runs += 1;
@@ -90,7 +93,7 @@ impl Coverage {
 }
 
 /// What the record calls a value.
-fn name(value: impl Serialize) -> String {
+pub(super) fn name(value: impl Serialize) -> String {
     serde_json::to_value(value).ok().and_then(|value| value.as_str().map(str::to_owned)).unwrap_or_default()
 }
 
@@ -98,7 +101,7 @@ impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let phases: BTreeSet<&String> = self.faults.values().flat_map(BTreeMap::keys).collect();
         let width = |phase: &String| phase.len().max(7);
-        write!(f, "{:<10}", "victims")?;
+        write!(f, "{}{:<10}", self.reasons, "victims")?;
         phases.iter().try_for_each(|phase| write!(f, " {phase:>0$}", width(phase)))?;
         for (kind, row) in &self.faults {
             write!(f, "\n{kind:<10}")?;

@@ -5,6 +5,7 @@ mod amendments;
 mod coverage;
 mod feature;
 mod file;
+mod reasons;
 mod storm;
 mod swarm;
 #[cfg(test)]

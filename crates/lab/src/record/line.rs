@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Failing, Hold, Stage};
+use swarmstep_protocol::{Demotion, Failing, Hold, RestartReason, SendClass, Stage};
 
 use super::{Digest, Listing};
 use crate::scenario::{Activity, Deed};
@@ -132,6 +132,12 @@ pub enum Entry {
     Held { epoch: u64, reason: Hold },
     /// The peer, as a key's host, has given an owner's chunks to others in mid-round.
     Replaced { second_round: bool, failing: Failing },
+    /// The peer gives up the round for which it proposes, and musters another.
+    Restarted { epoch: u64, reason: RestartReason },
+    /// The peer turns from a leader to the next in line, by its own judgement.
+    Demoted { second_round: bool, reason: Demotion },
+    /// The peer sends a chunk of this class for the first time in this life.
+    FirstSent { class: SendClass },
     /// In the epoch after this seal, the peer steps the shard that begins with this chunk from zero.
     Reset { parent: Digest, chunk: u32 },
     /// The peer begins or ends an activity.

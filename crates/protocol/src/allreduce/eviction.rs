@@ -12,7 +12,7 @@ use swarmstep_tensor::Stage;
 use crate::runtime::context::Context;
 use crate::types::ids::{BytesPerSecond, Seat};
 use crate::types::time::{Time, ms};
-use crate::wire::note::Failing;
+use crate::wire::reason::Failing;
 
 /// Sending an owner's chunks again is quicker than waiting for it, once its uplink is this many times slower.
 const COLLAPSE: f64 = 3.0;

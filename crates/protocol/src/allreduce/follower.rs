@@ -13,6 +13,7 @@ use crate::types::progress::Dated;
 use crate::types::time::{Time, ms};
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{RoundMessage, View};
+use crate::wire::reason::Demotion;
 
 /// How often a leader that has not yet answered is tried.
 const KNOCK: Duration = ms(300);
@@ -92,16 +93,20 @@ impl Follower {
         (self.view, self.spoke, self.answered) = (view, now, false);
     }
 
-    /// Goes on to the next leader if this one is gone, and to the next group's key if all are. True if it did.
-    pub fn check(&mut self, cx: &Context, plan: &Plan, seat: Option<Seat>) -> bool {
+    /// Goes on to the next leader if this one is gone, and to the next group's key if all are. Says why, if it did.
+    pub fn check(&mut self, cx: &Context, plan: &Plan, seat: Option<Seat>) -> Option<Demotion> {
         let leader = self.leader(plan).id;
         // One that has already failed this peer in another role is not waited for again, while others are in line.
         let is_last = self.failures + 1 >= plan.leaders(self.key).len();
         let has_failed = !self.answered && !is_last && cx.fell_mute_after(leader, self.began);
-        let there = if leader == cx.me.id { seat.is_some() } else { cx.is_present(leader, self.spoke) && !has_failed };
-        if there || !self.answered && cx.now - self.spoke < LEAST_TURN {
-            return false;
-        }
+        let reason = if leader == cx.me.id {
+            seat.is_none().then_some(Demotion::Unseated)
+        } else if !cx.is_present(leader, self.spoke) {
+            Some(Demotion::Absent)
+        } else {
+            has_failed.then_some(Demotion::Mute)
+        };
+        let reason = reason.filter(|_| self.answered || cx.now - self.spoke >= LEAST_TURN)?;
         self.failures += 1;
         match self.key {
             Key::Group(group) if self.failures >= plan.leaders(self.key).len() && plan.groups.len() > 1 => {
@@ -110,7 +115,7 @@ impl Follower {
             }
             _ => self.turn_to(self.view.next(), cx.now),
         }
-        true
+        Some(reason)
     }
 
     /// Takes a leader's answer. False if it is not from our leader.

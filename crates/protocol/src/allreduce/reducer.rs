@@ -18,7 +18,8 @@ use crate::types::receipt::{ReceiptError, Set, Voucher};
 use crate::types::time::Time;
 use crate::types::timing::{SILENCE, work_patience};
 use crate::wire::message::{Churn, Holding, Orders};
-use crate::wire::note::{Failing, Refusal};
+use crate::wire::note::Refusal;
+use crate::wire::reason::Failing;
 
 /// The most inputs that an owner may report.
 const MAX_HELD: usize = 1 << 16;

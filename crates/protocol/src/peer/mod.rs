@@ -61,6 +61,7 @@ use crate::wire::action::{Action, JobId};
 use crate::wire::event::Event;
 use crate::wire::message::{Label, Message, RoundMessage};
 use crate::wire::note::{Activity, Note};
+use crate::wire::reason::SendClass;
 use crate::wire::start::Start;
 
 /// The time that a contribution needs besides its upload: to be gathered, and to be reported.
@@ -114,6 +115,7 @@ pub struct Peer {
     /// Messages for a round that this peer is not in, kept a moment in case it is about to be.
     strays: VecDeque<(Time, PeerId, RoundId, RoundMessage)>,
     doing: [bool; Activity::ALL.len()],
+    has_sent: [bool; SendClass::ALL.len()],
     /// See [`Snapshot::outliers`].
     outliers: (Epoch, Vec<PeerKey>),
     finishing: Finishing,
@@ -186,6 +188,7 @@ impl Peer {
             lender: Lender::default(),
             strays: VecDeque::new(),
             doing: Default::default(),
+            has_sent: Default::default(),
             outliers: Default::default(),
             finishing: Finishing::default(),
             sleep: finish::Sleep::default(),
@@ -614,22 +617,32 @@ impl Peer {
         false
     }
 
-    /// Sends the most urgent chunk that there is. The running round goes first.
+    /// Sends the most urgent chunk that there is.
     fn send_chunk(&mut self) -> bool {
-        let is_busy =
-            self.round.as_ref().is_some_and(|round| round.is_doing(&self.cx, &self.exchange, Activity::Contributing));
+        let Some(class) = SendClass::ALL.into_iter().find(|&class| self.send_chunk_of(class)) else { return false };
+        if !std::mem::replace(&mut self.has_sent[class as usize], true) {
+            self.cx.note(Note::FirstSent(class));
+        }
+        true
+    }
+
+    fn send_chunk_of(&mut self, class: SendClass) -> bool {
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
-        exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true)
-            || self.lender.is_starved(cx) && self.lender.serve(cx, uplink)
-            || is_busy && exchange.serve_starved(cx, uplink)
-            // A leaver's own parts can be made up for, and the last copy of an update cannot.
-            || self.life != Life::Running && exchange.serve(cx, uplink, false)
-            || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))
-            || exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true)
-            || exchange.serve(cx, uplink, false)
-            || exchange.serve(cx, uplink, true)
-            || self.lender.serve(cx, uplink)
-            || self.send_filler().is_some()
+        match class {
+            SendClass::CatchUpTurn => exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true),
+            SendClass::StarvedLoan => self.lender.is_starved(cx) && self.lender.serve(cx, uplink),
+            SendClass::StarvedOrder => {
+                let is_busy = self.round.as_ref().is_some_and(|it| it.is_doing(cx, exchange, Activity::Contributing));
+                is_busy && exchange.serve_starved(cx, uplink)
+            }
+            SendClass::Parting => self.life != Life::Running && exchange.serve(cx, uplink, false),
+            SendClass::Round => self.round.as_mut().is_some_and(|round| round.feed(cx, uplink)),
+            SendClass::OwedCatchUp => exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true),
+            SendClass::Update => exchange.serve(cx, uplink, false),
+            SendClass::CatchUp => exchange.serve(cx, uplink, true),
+            SendClass::Loan => self.lender.serve(cx, uplink),
+            SendClass::Filler => self.send_filler().is_some(),
+        }
     }
 
     /// Sends a chunk only to time it, to the least busy of this peer's mates.

@@ -1,5 +1,6 @@
 //! How a round ends at a decider: it votes, and if it leads the swarm's key it acts on the [`decision`].
 
+use super::restart::Restart;
 use super::{Outcome, Round, Status};
 use crate::commit::checkers::Verdict;
 use crate::commit::decision::Ending;
@@ -9,7 +10,8 @@ use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::payload::Manifest;
 use crate::types::seal::UncheckedProposal;
-use crate::wire::note::Refusal;
+use crate::wire::note::{Note, Refusal};
+use crate::wire::reason::RestartReason;
 
 impl Round {
     /// The step that this peer, as a decider or a checker, should take in private. It takes none with an unsound update, and so never
@@ -62,6 +64,7 @@ impl Round {
         let is_running = self.is_running(cx) && !is_at_limit;
         let (plan, parent, decider, leader) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.round_leader.as_ref()?);
+        let epoch = parent.epoch.next();
         let own = leader.draft().and_then(|draft| replica.outcome(parent, plan.id, Some(draft.root)));
         let verdict =
             leader.draft().zip(own).map(|(draft, own)| self.checkers.verdict(cx, plan, leader, draft.root, own));
@@ -69,59 +72,56 @@ impl Round {
         if is_disputed {
             cx.refuse(None, Refusal::WrongStep);
         }
+        let update = || {
+            let draft = leader.draft().filter(|_| !leader.awaits_stragglers() && verdict != Some(Verdict::Pending))?;
+            let state = own.or_else(|| leader.rehearsed(plan))?;
+            // If most cannot take the step, the same contributions would be offered for as long as their tag is open.
+            Some(match state.0.is_empty() {
+                true => Ending::Skip(epoch),
+                false => Ending::Update(draft.update.clone(), state.clone()),
+            })
+        };
+        let ending = if decider.is_free() && is_running {
+            let skip = decision::skip_to(cx, leader, parent).map(Ending::Skip);
+            skip.or_else(update).or(leader.cannot_step().then_some(Ending::Skip(epoch)))
+        } else {
+            None
+        };
+        let restart = Restart {
+            plan,
+            parent,
+            leader,
+            decider,
+            past: &self.past,
+            upload: status.uplink.time_for(cx.charter.patience_bytes()),
+            is_disputed,
+            is_outvoted: own.zip(leader.rehearsed(plan)).is_some_and(|(own, agreed)| own != agreed),
+            is_running,
+            is_at_limit,
+            has_ending: ending.is_some(),
+        };
         let idle = self.delegate.as_ref().map_or(&[][..], |delegate| &delegate.passed_over);
-        let roster =
-            |unheard| decision::next_roster(cx, leader, plan, &status.info, parent.epoch.next(), unheard, idle);
-        if decision::has_lost_quorum(cx, leader, plan) {
-            return Some(Outcome::Regroup(roster(false)));
+        if let Some(reason) = restart.reason(cx) {
+            cx.note(Note::Restarted { epoch, reason });
+            let has_erred = matches!(reason, RestartReason::Disputed | RestartReason::Outvoted);
+            let demoted = if has_erred { self.seat.as_slice() } else { idle };
+            return Some(Outcome::Regroup(decision::next_roster(
+                cx,
+                leader,
+                plan,
+                &status.info,
+                epoch,
+                false,
+                demoted,
+            )));
         }
-        // Most deciders got another state, so its own will never be chosen. But it has voted for that, and every later
-        // ballot of this round could take it up again.
-        if is_disputed || own.zip(leader.rehearsed(plan)).is_some_and(|(own, agreed)| own != agreed) {
-            let epoch = parent.epoch.next();
-            let roster = decision::next_roster(cx, leader, plan, &status.info, epoch, false, self.seat.as_slice());
-            return Some(Outcome::Regroup(roster));
-        }
-        // Only a proposer that is free knows that no seal has been chosen, so that regrouping by choice cannot fork.
-        if decider.is_free() {
-            let draft = leader.draft().filter(|_| !leader.awaits_stragglers() && verdict != Some(Verdict::Pending));
-            let update = draft.and_then(|draft| {
-                let state = replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| leader.rehearsed(plan))?;
-                // If most cannot take the step, the same contributions would be offered for as long as their tag is open.
-                Some(match state.0.is_empty() {
-                    true => Ending::Skip(parent.epoch.next()),
-                    false => Ending::Update(draft.update.clone(), state.clone()),
-                })
-            });
-            let update = update.or(leader.cannot_step().then(|| Ending::Skip(parent.epoch.next())));
-            let upload = status.uplink.time_for(cx.charter.patience_bytes());
-            if !is_running {
-                if decision::is_outdated(cx, leader, plan)
-                    || is_at_limit && decision::needs_upkeep(cx, leader, plan, upload)
-                {
-                    return Some(Outcome::Regroup(roster(false)));
-                }
-            } else if decision::predates_rollback(cx, leader, plan, parent) {
-                return Some(Outcome::Regroup(roster(false)));
-            } else if let Some(ending) = decision::skip_to(cx, leader, parent).map(Ending::Skip).or(update) {
-                let roster = roster(matches!(ending, Ending::Skip(_)));
-                let body = decision::body(cx, plan, parent, ending, roster);
-                match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
-                    Ok(proposal) => decider.propose(proposal),
-                    Err(error) => cx.refuse(None, error),
-                }
-            } else if !decider.is_engaged()
-                && (decision::may_restart(cx, leader, self.past.restarts)
-                    || decision::is_anchored_by_guests(cx, plan)
-                        && decision::may_restart(cx, leader, self.past.restarts_for_voters))
-                && !leader.newcomers.may_soon_hear(cx)
-                && (decision::should_regroup(cx, leader, plan, upload)
-                    || decision::is_shut(cx, leader, plan)
-                    || decision::guests_bring_quorum(cx, leader, plan)
-                    || decision::needs_upkeep(cx, leader, plan, upload)
-                    || decision::needs_new_infos(cx, leader, plan, upload))
-            {
-                return Some(Outcome::Regroup(roster(false)));
+        if let Some(ending) = ending {
+            let is_skip = matches!(ending, Ending::Skip(_));
+            let roster = decision::next_roster(cx, leader, plan, &status.info, epoch, is_skip, idle);
+            let body = decision::body(cx, plan, parent, ending, roster);
+            match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
+                Ok(proposal) => decider.propose(proposal),
+                Err(error) => cx.refuse(None, error),
             }
         }
         decider.lead(cx, plan, parent);

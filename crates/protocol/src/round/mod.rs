@@ -2,11 +2,12 @@
 //!
 //! This folder holds one peer's roles together: those of the [all-reduce](crate::allreduce), and that of a decider in the
 //! [commit](crate::commit). [`roles`] takes them up and lays them down, [`traffic`] passes them what arrives,
-//! [`spread`] fetches the update, and [`ending`] turns it into a seal.
+//! [`spread`] fetches the update, and [`ending`] turns it into a seal, unless there is a reason for a [`restart`].
 
 mod absentees;
 mod ending;
 mod push;
+mod restart;
 mod roles;
 mod spread;
 mod timetable;

@@ -13,12 +13,15 @@ use crate::types::layout::Layout;
 use crate::types::plan::Key;
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{RoundMessage, View};
+use crate::wire::note::Note;
+use crate::wire::reason::Demotion;
 
 impl Round {
     /// Gives up the leaders that are gone, and takes each role that then falls to this peer.
-    pub(super) fn cast(&mut self, cx: &Context) {
+    pub(super) fn cast(&mut self, cx: &mut Context) {
         let plan = &*self.plan;
-        if self.member.follower.check(cx, plan, self.seat) {
+        if let Some(reason) = self.member.follower.check(cx, plan, self.seat) {
+            cx.note(Note::Demoted { second_round: false, reason });
             self.member.on_new_leader();
         }
         let Some(seat) = self.seat else { return };
@@ -42,7 +45,8 @@ impl Round {
             self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
         }
         let Some(delegate) = &mut self.delegate else { return };
-        if delegate.follower.check(cx, plan, self.seat) {
+        if let Some(reason) = delegate.follower.check(cx, plan, self.seat) {
+            cx.note(Note::Demoted { second_round: true, reason });
             delegate.on_new_leader();
         }
         if delegate.follower.is_led_by(plan, self.seat) {
@@ -65,7 +69,11 @@ impl Round {
         let group = self.group_leader.as_ref().filter(|_| evicted).map(|_| &self.member.follower);
         let swarm = self.round_leader.as_ref().and(self.delegate.as_ref()).map(|delegate| &delegate.follower);
         let led = [group, swarm].map(|follower| follower.map(|follower| (follower.key, follower.view.next())));
-        led.into_iter().flatten().for_each(|(key, view)| self.turn_to(cx, key, view));
+        let reason = if evicted { Demotion::Evicted } else { Demotion::Outclassed };
+        for (key, view) in led.into_iter().flatten() {
+            cx.note(Note::Demoted { second_round: key == Key::Swarm, reason });
+            self.turn_to(cx, key, view);
+        }
     }
 
     /// Goes on to the next leader of the swarm's key, if this one says that all is well and does not close the round.
@@ -84,6 +92,7 @@ impl Round {
             delegate.passed_over.push(leader);
         }
         let view = delegate.follower.view.next();
+        cx.note(Note::Demoted { second_round: true, reason: Demotion::Idle });
         self.turn_to(cx, Key::Swarm, view);
     }
 

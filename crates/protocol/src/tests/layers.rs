@@ -23,7 +23,7 @@ const LAYERS: [&str; 15] = [
     "client",
 ];
 
-fn source() -> PathBuf {
+pub(super) fn source() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("src")
 }
 
@@ -37,7 +37,7 @@ fn entries(folder: &Path) -> Vec<PathBuf> {
     paths.filter(|path| !["tests", "model", "models", "fixtures"].contains(&name(path))).collect()
 }
 
-fn files(path: PathBuf) -> Vec<PathBuf> {
+pub(super) fn files(path: PathBuf) -> Vec<PathBuf> {
     if path.is_dir() { entries(&path).into_iter().flat_map(files).collect() } else { vec![path] }
 }
 

@@ -6,6 +6,7 @@ mod ancestry;
 mod bitmap;
 mod clipping;
 mod contribution;
+mod durations;
 mod formats;
 mod hubs;
 mod layers;

@@ -5,5 +5,6 @@ pub(crate) mod assurance;
 pub(crate) mod event;
 pub(crate) mod message;
 pub(crate) mod note;
+pub(crate) mod reason;
 pub(crate) mod start;
 pub(crate) mod version;

@@ -6,6 +6,7 @@ use crate::types::anchor::{Anchor, Voters};
 use crate::types::contribution::Contribution;
 use crate::types::ids::{Epoch, FileId, PeerId, PeerKey};
 use crate::types::seal::Seal;
+use crate::wire::reason::{Demotion, Failing, Hold, RestartReason, SendClass};
 
 /// Something that a peer may be in the middle of. Several can be true at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,42 +63,6 @@ pub enum Stage {
     Drafted,
     /// The proposer has fetched it, and has asked the deciders for their votes.
     Proposed,
-}
-
-/// Why a seal is held back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Hold {
-    /// Some members have not yet had the time to say that they are behind.
-    Unheard,
-    /// A straggler's orders are refused by donors whose uplinks are full.
-    Starved,
-    /// A straggler is receiving more than an update in an epoch, and so will catch up.
-    Gaining,
-    /// A straggler is slow, but any that is seated gets a few seconds.
-    Grace,
-    /// A straggler is slow or unheard, and so few peers can be dialled that the fault may be its donor's.
-    Doubt,
-}
-
-/// Why an owner's chunks were given to others in mid-round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Failing {
-    /// It left, or fell silent.
-    Gone,
-    /// Others could not feed it, or it could not feed the second round.
-    Stuck,
-    /// Its uplink fell far more than the others'.
-    Collapsed,
-    /// It did not serve what it had vouched for, or that was unsound.
-    Barren,
-    /// It had not summed its chunks long after another owner had.
-    Overdue,
-    /// It did not report parts that their senders said it had taken.
-    Silent,
-    /// Its voucher was not its own, or not for its own chunks.
-    Forged,
 }
 
 /// What a peer waits for, before it tells its user any epoch or trains.
@@ -303,6 +268,22 @@ pub enum Note {
         /// How many they are.
         size: u32,
     },
+    /// This peer has given up the round for which it proposes, and musters another.
+    Restarted {
+        /// The epoch being closed.
+        epoch: Epoch,
+        /// Why.
+        reason: RestartReason,
+    },
+    /// This peer has turned from a leader to the next in line, by its own judgement.
+    Demoted {
+        /// Whether from the swarm's leader, and not from a group's.
+        second_round: bool,
+        /// Why.
+        reason: Demotion,
+    },
+    /// This peer has sent a chunk of this class. Said once in each life.
+    FirstSent(SendClass),
     /// The round for which this peer proposes has come to a stage, or fallen back to it.
     Reached {
         /// The epoch being closed.

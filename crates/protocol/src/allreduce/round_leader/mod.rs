@@ -61,7 +61,8 @@ use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, SILENCE};
 use crate::wire::message::{Brief, Churn, GroupTally, KeeperReport, Notice, RoundMessage, Tally, View};
-use crate::wire::note::{Hold, Note, Refusal, Stage};
+use crate::wire::note::{Note, Refusal, Stage};
+use crate::wire::reason::Hold;
 
 /// A round that has been about to close for this long, and a few transfers and jobs besides, is no longer called
 /// working. Its peers then change view, which deals every role anew.

@@ -15,7 +15,7 @@ use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, SILENCE};
 use crate::wire::message::{Lag, Lagging};
-use crate::wire::note::Hold;
+use crate::wire::reason::Hold;
 
 /// A view change's round deals its roles before uplinks are measured, so its update spreads slowly. And the next epoch comes
 /// soon, since peers have computed ahead all the while.
