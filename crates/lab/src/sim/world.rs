@@ -156,7 +156,10 @@ impl<'a> World<'a> {
             }
             let machine = &self.machines[index];
             let line = Line { t: at.as_secs_f64(), entry, peer: Some(machine.enrolled.name.clone()) };
-            self.unnoticed.push_back((at + self.options.notice_lag, index, line.clone()));
+            // Noticing a line ends a span, and that can change how a seed plays. These set off no event.
+            if !matches!(line.entry, Entry::Restarted { .. } | Entry::Demoted { .. } | Entry::FirstSent { .. }) {
+                self.unnoticed.push_back((at + self.options.notice_lag, index, line.clone()));
+            }
             self.merger.push(line);
         }
     }
