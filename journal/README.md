@@ -33,6 +33,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
 | [collapsing-links](collapsing-links.md) | owners that die, freeze or slow down in mid-round |
 | [simpler-rules](simpler-rules.md) | three general rules that lost to the special cases that they would have replaced |
+| [reasons](reasons.md) | restarts, changes of leader and sent chunks give their reasons, and how often each fires |
 | [protocol-layers](protocol-layers.md) | folders that import only downward, and the old words beside the new |
 | [short-uplinks](short-uplinks.md) | holding a seal by the stragglers' own account, where dialable uplinks are scarce |
 | [everybody-journals](everybody-journals.md) | restarts and power cuts without a download, and what that writes to a disk |
