@@ -156,7 +156,7 @@ fn play(story: &Story, passes: u64) -> Outcome {
 fn assert_distinct(story: Story) {
     let Outcome { distinct, fetched, bytes_per_member } = play(&story, 1);
     assert!(distinct[0] >= 0.98, "{distinct:?} of the rows are distinct in {story:?}");
-    assert!(fetched < 1.4 && bytes_per_member < 100, "{fetched} of the shards, {bytes_per_member} bytes a member");
+    assert!(fetched < 1.25 && bytes_per_member < 64, "{fetched} of the shards, {bytes_per_member} bytes a member");
 }
 
 #[test]
@@ -169,8 +169,7 @@ fn three_trainers_that_restart_use_nearly_every_row_once() {
 #[test]
 fn so_do_sixteen_in_the_first_pass_and_the_next() {
     let distinct = play(&USUAL, 2).distinct;
-    // The second data set's worth of samples begins with the end of the first pass, and so has that one's repeats too.
-    assert!(distinct[0] >= 0.98 && distinct[1] >= 0.97, "{distinct:?}");
+    assert!(distinct.iter().all(|&share| share >= 0.98), "{distinct:?}");
 }
 
 #[test]
