@@ -1,5 +1,7 @@
 # The gate on the loss
 
+This was the gate's first rule. It now holds a recipe [to one process](one-process.md).
+
 Smaller codes close epochs faster and learn less in each. [bench/gate](../bench/gate/README.md) measures how much less. The rule:
 at equal epochs, the held-out loss is within 1% of the old default's, tuned as hard. That default is AdamW with lookahead and
 caution, `rot2-4` and one shared rotation.
@@ -61,7 +63,7 @@ Every run that ended, but for trials of code that was not committed, is in [loss
 
 All at width 64. We first tuned on 160 contributors and 19,000 tokens, one setting at a time: 18 runs of 600 epochs for the default, and 38 for the owners,
 who have more settings and codes. So the default had fewer tries. Then each side had three runs of 3,000. The best losses were 3.082 and 3.091 after 600 epochs, and 2.837 and
-2.870 after 3,000: **the short runs hid three quarters of the gap.** The first settings were guessed from these, and [gate.plan](../bench/gate/gate.plan) has the last.
+2.870 after 3,000: **the short runs hid three quarters of the gap.** The first settings were guessed from these, and c82c81d5's gate.plan has the last.
 
 | | matrices' rate | embedding's | head's | weight decay | warm-up | betas | momentum, Nesterov | lookahead |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
