@@ -29,7 +29,7 @@ def test_one_unsound_batch_in_twenty_costs_only_itself_and_is_told(office, value
 
 
 @pytest.mark.parametrize(
-    "spoil", [lambda it: it * np.nan, lambda it: (it - it.detach()).sqrt()], ids=["loss", "gradient"]
+    "spoil", [lambda it: it * np.nan, lambda it: it + (it - it.detach()).sqrt()], ids=["loss", "gradient"]
 )
 def test_an_optimizer_drops_only_the_batch_that_is_not_a_number_and_says_so(office, spoil):
     def loss(model, batch):
