@@ -3,9 +3,14 @@
 use swarmstep_lab::record::{Entry, Exit};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Options, Played};
+use swarmstep_protocol::VERSION;
 
 /// Each class has so many online at the launch, and so many that are not. The first has the founder.
 fn play(seed: u64, classes: &[(&str, usize, usize)], events: &str, duration_s: u32) -> Played {
+    play_at(VERSION, seed, classes, events, duration_s)
+}
+
+fn play_at(version: u32, seed: u64, classes: &[(&str, usize, usize)], events: &str, duration_s: u32) -> Played {
     let link = "samples_per_s = 6, up_mbit = 50, latency_ms = 10";
     let class = |(name, count, spare): &_| format!("{{ name = '{name}', count = {count}, spare = {spare}, {link} }}");
     let text = format!(
@@ -16,7 +21,7 @@ fn play(seed: u64, classes: &[(&str, usize, usize)], events: &str, duration_s: u
         event = [{events}]",
         Vec::from_iter(classes.iter().map(class)).join(", ")
     );
-    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { version, ..Options::default() });
     let report = &played.report;
     assert!(
         played.halt.is_none() && report.events_missed.is_empty() && report.violations.is_empty(),
@@ -179,9 +184,9 @@ fn a_voter_that_has_long_been_dead_does_not_make_up_a_quorum_of_successors() {
     }
 }
 
-/// The first peer has restarted, so each leaver in turn is the one that leads the voters.
-#[test]
-fn voters_who_quit_oldest_first_hand_over_at_any_pace() {
+/// The plays in which saving does not go on. The first peer has restarted, so each leaver in turn is the one that leads the voters.
+/// Where no friend stays, two newcomers arrive later, with `returning` of the leavers who were left as voters.
+fn stuck_after_quitting_oldest_first(version: u32, returning: usize) -> Vec<(usize, f64, Vec<String>)> {
     let names = Vec::from_iter((0..9).map(|turn| format!("go{turn}")));
     let mut stuck = Vec::new();
     for (leavers, stayers) in [(4, 0), (8, 0), (9, 2)] {
@@ -195,9 +200,27 @@ fn voters_who_quit_oldest_first_hand_over_at_any_pace() {
                 events.extend([event(5.0 + 12.0 * turn, "join", name), event(200.0 + gap_s * turn, "quit", name)]);
             }
             events.extend((0..2).map(|turn| event(if turn < stayers { 120.0 } else { 240.0 }, "join", "stay")));
-            let played = play(seed, &classes, &events.join(", "), 360);
+            if stayers == 0 && returning > 0 {
+                let left = voters(&play_at(version, seed, &classes, &events.join(", "), 360), 240.0);
+                assert_eq!(left.len(), 4, "{leavers} leavers, {gap_s} s apart, left {left:?}");
+                let listed = names.iter().filter(|name| left.iter().any(|it| it.starts_with(*name)));
+                let back = listed.cycle().skip(seed as usize).take(returning);
+                events.extend(back.map(|name| event(240.0, "join", name)));
+            }
+            let played = play_at(version, seed, &classes, &events.join(", "), 360);
             stuck.extend((!saves_after(&played, 300.0)).then(|| (leavers, gap_s, voters(&played, 400.0))));
         }
     }
-    assert_eq!(stuck, []);
+    stuck
+}
+
+/// The first peer is then pinned among four, and saves with any two of the other three.
+#[test]
+fn voters_who_quit_oldest_first_hand_over_at_any_pace() {
+    assert_eq!(stuck_after_quitting_oldest_first(VERSION, 2), []);
+}
+
+#[test]
+fn so_they_do_before_version_3003_where_newcomers_alone_are_enough() {
+    assert_eq!(stuck_after_quitting_oldest_first(3002, 0), []);
 }
