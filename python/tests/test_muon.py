@@ -20,7 +20,7 @@ MUON = f'[optimizer]\nkind = "muon"\nlr = {RATE}\n[schedule]\nwarmup_epochs = 0\
 SIZES = {"vocab_size": 50, "hidden_size": 32, "num_hidden_layers": 2, "num_attention_heads": 2, "use_cache": False}
 SIZES |= {"max_position_embeddings": 16, "bos_token_id": 0, "eos_token_id": 0}
 CONFIGS = {
-    "gpt2": transformers.GPT2Config(**SIZES),
+    "gpt2": transformers.GPT2Config(**SIZES, embd_pdrop=0.0, attn_pdrop=0.0, resid_pdrop=0.0),
     "llama": transformers.LlamaConfig(**SIZES, num_key_value_heads=1, intermediate_size=88),
 }
 
@@ -28,7 +28,7 @@ CONFIGS = {
 @pytest.mark.parametrize("name", CONFIGS)
 def test_a_transformer_takes_pytorchs_steps_under_clipping_and_is_exported_and_resumed(office, tmp_path, name):
     torch.manual_seed(0)
-    model, data = transformers.AutoModelForCausalLM.from_config(CONFIGS[name]).eval(), torch.randint(50, (200, 16))
+    model, data = transformers.AutoModelForCausalLM.from_config(CONFIGS[name]), torch.randint(50, (200, 16))
     reference, keys = copy.deepcopy(model), {"rows": len(data), "codec": "f32", "clip_norm": 0.5}
     office.init(model, MUON, **keys)
 

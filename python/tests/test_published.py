@@ -16,12 +16,14 @@ TOKENS = torch.randint(32, (4, 8), generator=torch.Generator().manual_seed(0))
 
 def gpt(layers=2):
     sizes = {"n_layer": layers, "n_embd": 8, "n_head": 2, "vocab_size": 32, "n_positions": 8}
-    return GPT2LMHeadModel(GPT2Config(**sizes, bos_token_id=0, eos_token_id=0)).eval()
+    no_dropout = {"embd_pdrop": 0.0, "attn_pdrop": 0.0, "resid_pdrop": 0.0}
+    return GPT2LMHeadModel(GPT2Config(**sizes, **no_dropout, bos_token_id=0, eos_token_id=0))
 
 
 def bert(kind=BertForMaskedLM):
     sizes = {"hidden_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2, "intermediate_size": 8}
-    return kind(BertConfig(**sizes, vocab_size=32, max_position_embeddings=8)).eval()
+    no_dropout = {"hidden_dropout_prob": 0.0, "attention_probs_dropout_prob": 0.0}
+    return kind(BertConfig(**sizes, **no_dropout, vocab_size=32, max_position_embeddings=8))
 
 
 def begin(office, tensors):

@@ -65,7 +65,7 @@ def status_of_ben(office):
 
 
 @pytest.mark.parametrize("program", PROGRAMS)
-def test_a_peer_whose_terminal_closes_hands_over_its_vote(office, program):
+def test_a_peer_whose_terminal_closes_leaves_in_good_order_and_can_be_replaced(office, program):
     first, process, window = three_voters(office, program)
     os.close(window)
     # A shell passes the hang-up on, so there are two.
@@ -74,6 +74,8 @@ def test_a_peer_whose_terminal_closes_hands_over_its_vote(office, program):
     # A peer that was killed leaves no epoch in its folder.
     assert status_of_ben(office)["epoch"] is not None
     left_at = first.epoch
+    # Three voters never become two, so its place waits for a third machine.
+    office.join("cy", first.address)
     wait_until(lambda: (first.status()["backed_epoch"] or 0) > left_at + 2)
 
 
