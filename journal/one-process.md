@@ -37,7 +37,7 @@ At the larger batch those parts are 0.6%, 0.6% and 3.7% over 2.892, and the whol
 
 - **No graphics card could be had,** in ten tries. The plans for widths of 256 and more were not run, and the card's path has still never run.
 - The processor had no bf16 instructions, so the gradients' kernel took 42 µs a token at width 128. We began tuning there, at a quarter of an hour a trial, and had to go down to width 64.
-- The search found nothing for `factored`: all twelve changes were worse, by 0.004 to 0.033. Its two seeds differ by 0.015, so its first trial may have been lucky, and a real gain may have been missed.
+- The search found nothing for `factored`: all twelve changes were worse, by 0.004 to 0.035. Its two seeds differ by 0.015, so its first trial may have been lucky, and a real gain may have been missed.
 - Nothing was tuned at the larger batch.
 - A contributor has 64 or 256 tokens here, and its matrices get one or two factors. A real one has some 50,000 tokens and far more factors. The first gate found the gap to 4 bits smaller with more contributors and more epochs.
   So the size of the gap at 400M is unknown.
