@@ -139,4 +139,5 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [a-new-users-trial](a-new-users-trial.md) | what a new user met, from the install on |
 | [a-strangers-review](a-strangers-review.md) | following the promises into the code |
 | [unreleased-work](unreleased-work.md) | why CI failed after 31daad28, and what was taken from that work |
+| [training-and-history](training-and-history.md) | what the work after c82c81d5 reached, and what it missed |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

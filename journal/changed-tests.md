@@ -735,3 +735,58 @@ The old loops have yet to be put back. It also noted that any open bug's excuse 
 
 The real `holders-leave` now starts last, with its scenario and limits unchanged. Nobody else has reviewed that. It failed twice beside other builds and suites: its epochs took 2.0 and 2.8 s, so its checkpoint came late and its faults fell together.
 Side by side, two runs each of aca1f257 and of this version all took 1.7 s.
+
+## Since c82c81d5
+
+A model that wrote none of these changes reviewed them, by reading the diffs and the authors' notes. It built nothing and ran no test, so every measured figure is an author's.
+Three promises were changed on purpose: `backed` says nothing about disks; there are never two voters, and a rebooted sole voter waits for `claim`; and `minimize` replaces the old loop.
+It read up to 5f5c3951. Six changes were refused. Five were put back, and one only in part: the first row.
+
+| test | what changed | why | verdict |
+| --- | --- | --- | --- |
+| Two snapshots among four voters lose nothing saved | The sound voter is 30 s late, where it was 50 | Promise 4 leaves no minute to wait for it | **Looser, about saved data.** Refused at 10 s, and the wait for voters rose from 20 to 40 s. The old play would now lose checkpoints. One snapshot is tested as before |
+| Late holders and unreadable updates: `blackouts.rs`, `unlisted.rs`, `long_absences.rs`, `one_history.rs` and the outside `sleeper` cases | Most are 10 s late, where they were up to 50. One assertion on the wait is gone, and one test keeps its voters apart | The wait for unsaved work is 20 s | Looser by design. The bounds on going on are tighter |
+| Left branches, the journal's check, and the expected failures of LOST 9, 27 and 105 | Deleted, or allow 100 lost updates in place of one. The tests of slow disks go by the lasting seal | Only `saved` is a promise about disks | Looser by design |
+| Both checkers, on unsaved epochs | Holders are owed 20 s, and a loss after that is no finding. The simulator's limit of 100 counts from what a voter's disk had | The same | Looser by design |
+| Both checkers, on waits; LIMIT 11, LATE 15 | Absent peers excuse no wait beyond 60 s. Three expected failures become tests | Promise 4 | Stricter |
+| `waits_until_the_holders_are_back` | Every connection closes when the cut heals, and the limit is always 60 s | It dropped chunks on open connections, which no driver does | Accepted. It also closes connections that were not cut |
+| Tests of claims | They reboot where they restarted, and demand that an unclaimed voter does not train | A restart keeps a token, and doubt is deleted | Stricter on answers. LOST 7's expected failure becomes a test |
+| Tests of two voters and of the steward's warrants | They run at version 3002, or at both. Four of seven voters now need `recover`, and a restarted steward of three needs both others | Version 3003 has neither | As strict for old runs. New runs wait more, by design |
+| Three tests of `revoke` | A forced recovery makes their two voters, and one has three | Only the organiser can make two | As strict |
+| Early risers, and the morning after a party | Saving needs two of the last voters, and is forbidden without them. Among three, a newcomer trains only with one of them back | The steward is pinned | Looser on saving, by design |
+| Five friends beside a peer that reboots | They meet once at the launch, and must now save | A run needs three voters once | Refused with a doubled hour and 60%. The old hour and 70% are back |
+| Two invitations stay, with seven machines | A passing test joins HANG 24's expected failure | One volunteer's machines must not be a quorum (HOLE 100) | **Looser: saving stops where it went on.** The two plays share one assertion, so mending one alone will not show |
+| Checker, on forks | They rest on LIMIT 2, not LOST 7. A sole voter's old disk excuses none | Too many old disks are a limit | Refused while a fork counted as a pass. It fails a test again |
+| Checker, on quorums; the models | They know the pin. A voter that awaits a claim has no vote, and those who quit beside a pinned steward count as away | Version 3003 | Stricter on safety. Those two waits no longer count as bugs |
+| The simulated organiser | It signs an order if a voter that awaits a claim cannot be dialled | Storm 634 stalled for good. `recover --force` is documented to do so after 90 s | **Eased after a failure.** Accepted, but not shown on real peers |
+| Outside `steward-cut-off`, `bedtime`, `steward-restored-after-bedtime` | Old voters return before saving is awaited. The cut has 3 or 4 voters, not 5 or 7, and bedtime 4 or 5, not 3 to 5 | The pin | Narrower by design |
+| The outside check of a mean | It tries every way to make up a seal from whole batches | Batches of two lives can overlap | As strict: the mean must still match whole batches |
+| Checker, on a lower epoch after an old disk | No blame if the other peer reached the number after this one's start, and under 1 s before its answer | The news and the answer can cross (CHECK 1143) | Slightly looser. Accepted: both sides are tested |
+| CI's storms | Seeds 0 to 799 of a new generator replace the old ranges. Pinned seeds are files, played at two versions | To play what ships | **Other storms,** with the same verdict. More features and old disks, but fewer bytes, and epochs of 2 s at least on short uplinks |
+| Simulated scenarios | Messages overtake chunks. Some tests of full disks and thin links keep the old order | Real links do so | Accepted. One closes 16 epochs for 17 in the new order, which is now an expected failure (LATE 1144) |
+| The proof that storms punch holes | 8 kinds of run, where its draft had 16 | The rarest kinds would seldom be drawn | Narrower than its draft. c82c81d5 had none |
+| HOLE 10's expected failure | 120 seeds, not 20 | The new version moved the roles | As strict |
+| WRONG 484, 520, 612 and 692 | Expected failures become tests. 484's command is refused, 520 asserts on a read, and 612 has an arranged scene with a control, which searches eight seeds | They are fixed | Accepted. 612 and 692 hold from version 3003. 520's loop is tested with killed voters, not a cut |
+| Random amendments | A refusal is allowed if the final rate would depend on a rollback | WRONG 484 | As strict: nothing accepted may have that fault |
+| Gaps in an audit; WRONG 591 | Gaps must be filled, and partings are judged once the seals between have come | Missed seals are fetched | Stricter |
+| WRONG 107 and 163 | Expected failures become tests of what does hold | They are limits | Looser by design |
+| Distinct rows in a pass (new) | Three limits had been eased, the second pass's from 98% to 97% | No change of promise | Refused, and put back |
+| Muon's tests | CHECK 572 passes. The least scale is 2e-44, not 1e-44. Simulated runs keep the old share | Nesterov's share is 0.95 | Accepted |
+| Tests of the old loop: inference, the sampler, `GradScaler`, accelerate, and the expected failures of WRONG 60, 380, 400, 643 and 704 | Deleted, or ported to `minimize` | That loop now raises | Accepted. Ranks, buffers, signals and cards keep tests. The losses are compared on one peer, where they had two |
+| Edits of parameters | A flip of columns had become a flip of rows | The new checksum missed it | Refused. The checksum was mended, and the case is back |
+| Drops for `no_gradient` and `interrupted` | Their cases had been deleted | They were taken for the old loop's | Refused, and put back |
+| Buffers that batches overwrite | New runs refuse them at the first batch | The guessing is deleted | Stricter for new runs. **Older runs average some that they refused** |
+| A batch whose gradient is NaN | Its loss keeps its value | A loss of 0 was rightly refused at the start | As strict |
+| About 70 scripts of fixed bugs | Deleted | CI ran none, and each bug names a test | Accepted unread |
+
+Not read: most of the ported Python tests beyond their names and assertions, the deleted tests of inference, the pinned case files, and the new tests of jobs.
+Nobody but their authors has checked that the case files replay the old storms, or that each deleted script's bug has a test.
+
+These came after that review:
+
+| test | what changed | why |
+| --- | --- | --- |
+| `voters_who_quit_oldest_first_hand_over_at_any_pace` | The old 30 plays run at version 3002. At 3003, where no friend stays, four voters must be left, and two of them return beside the newcomers | Saving waits for two of the last three friends |
+| The checker's `an_order_makes_a_quorum_only_once_...` | Its sole voter is a newcomer. All four cases ask `lack_quorum` itself, and the last no longer expects a finding | A restarted sole voter that has an order at second hand awaits a claim |
+| A peer whose terminal closes | A third machine joins before the run must be backed again. **Looser:** it still shows that the peer left in good order, but no longer that it handed over | Three voters never become two. A version with two leavers among five could not tell when all five had seats |
+| `test_published.py`, `test_muon.py` | Their models have a dropout of 0, where they were in `eval()` | `minimize` puts a model in training mode |
