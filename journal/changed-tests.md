@@ -782,11 +782,11 @@ It read up to 5f5c3951. Six changes were refused. Five were put back, and one on
 Not read: most of the ported Python tests beyond their names and assertions, the deleted tests of inference, the pinned case files, and the new tests of jobs.
 Nobody but their authors has checked that the case files replay the old storms, or that each deleted script's bug has a test.
 
-These came after that review:
+These came after that review, and another model read them. It refused the first forms of the second and third as looser, and these are what it asked for:
 
 | test | what changed | why |
 | --- | --- | --- |
 | `voters_who_quit_oldest_first_hand_over_at_any_pace` | The old 30 plays run at version 3002. At 3003, where no friend stays, four voters must be left, and two of them return beside the newcomers | Saving waits for two of the last three friends |
-| The checker's `an_order_makes_a_quorum_only_once_...` | Its sole voter is a newcomer. All four cases ask `lack_quorum` itself, and the last no longer expects a finding | A restarted sole voter that has an order at second hand awaits a claim |
-| A peer whose terminal closes | A third machine joins before the run must be backed again. **Looser:** it still shows that the peer left in good order, but no longer that it handed over | Three voters never become two. A version with two leavers among five could not tell when all five had seats |
+| The checker's `an_order_makes_a_quorum_only_once_...` | Its sole voter is backed for a moment after its restart. All four cases keep their verdicts, and ask `lack_quorum` too | A restarted sole voter that has an order at second hand awaits a claim |
+| A peer whose terminal closes | A third machine joins before the run must be backed again. It shows that the peer left in good order. A new test on real processes, `two_of_five_voters_who_are_told_to_leave_...`, shows the handover | Three voters never become two |
 | `test_published.py`, `test_muon.py` | Their models have a dropout of 0, where they were in `eval()` | `minimize` puts a model in training mode |

@@ -84,6 +84,18 @@ fn recover_on_a_timer_signs_nothing_until_voters_are_back_who_know_all_that_was_
     assert!(run.exported_steps() == last && said.contains("the newest saved checkpoint"), "{said}");
 }
 
+#[test]
+fn two_of_five_voters_who_are_told_to_leave_hand_over_so_that_saving_needs_no_recovery() {
+    let (run, [ada, _ben, cleo], trainer, _) = friends();
+    let mut leavers = [run.join("dan", &ada, ""), cleo];
+    trainer.until(|seal| seal.roster.0.len() == 5);
+    eventually("five voters", || have_voters(&run, 5));
+    leavers.iter().for_each(|it| it.program.signal(Signal::SIGTERM));
+    leavers.iter_mut().for_each(|it| _ = it.program.ends());
+    // Three of five would be no quorum.
+    save_beyond(&run, &trainer, trainer.seals().last().unwrap().closed, &["ada", "ben"]);
+}
+
 fn five_in_a_blackout() -> Run {
     let (run, helpers, trainer, _) = friends();
     let dan = run.join("dan", &helpers[0], "");

@@ -912,10 +912,11 @@ fn an_order_makes_a_quorum_only_once_the_organiser_could_have_dialled_somebody()
         (true, true, false, true),
         (false, false, true, false),
     ] {
-        // The sole voter is new. One that had restarted, and had the order from another peer, would wait for a claim.
-        let voters: &[&str] = &["v"];
+        // A quorum vouches for the sole voter's disk before it goes. Otherwise an order at second hand would await a claim.
+        let voters: &[&str] = &["q"];
         let mut script = blackout(voters);
-        script.add(52.0, "v", Entry::VoteFile { id: 1 });
+        script.add(52.1, "q", Entry::Backed { on: true });
+        script.add(52.2, "q", Entry::Backed { on: false });
         let link =
             Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 0.0, reachable: is_dialable, bootstrap: true };
         script.all(52.0, voters, link);
@@ -929,11 +930,9 @@ fn an_order_makes_a_quorum_only_once_the_organiser_could_have_dialled_somebody()
         }
         end(&mut script, 120.0);
         assert_eq!(ask_at_end(&script, |it, online| it.lack_quorum(online)), is_allowed);
-        match (is_allowed, is_dialable) {
-            (true, _) => assert_kept(&script),
-            (false, true) => assert_only(&script, CatchingUp, "waits for quorum without cause"),
-            // No deadline binds a newcomer that cannot be dialled and has nobody to dial.
-            (false, false) => {}
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "waits for quorum without cause"),
         }
     }
 }
