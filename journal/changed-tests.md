@@ -782,7 +782,7 @@ It read up to 5f5c3951. Six changes were refused. Five were put back, and one on
 Not read: most of the ported Python tests beyond their names and assertions, the deleted tests of inference, the pinned case files, and the new tests of jobs.
 Nobody but their authors has checked that the case files replay the old storms, or that each deleted script's bug has a test.
 
-These came after that review, and another model read them. It refused the first forms of the second and third as looser, and these are what it asked for:
+These came after that review, and another model read them. It refused the first forms of the second and third as looser, and these are what it asked for. The last two rows came later still:
 
 | test | what changed | why |
 | --- | --- | --- |
@@ -790,3 +790,5 @@ These came after that review, and another model read them. It refused the first 
 | The checker's `an_order_makes_a_quorum_only_once_...` | Its sole voter is backed for a moment after its restart. All four cases keep their verdicts, and ask `lack_quorum` too | A restarted sole voter that has an order at second hand awaits a claim |
 | A peer whose terminal closes | A third machine joins before the run must be backed again. It shows that the peer left in good order. A new test on real processes, `two_of_five_voters_who_are_told_to_leave_...`, shows the handover | Three voters never become two |
 | `test_published.py`, `test_muon.py` | Their models have a dropout of 0, where they were in `eval()` | `minimize` puts a model in training mode |
+| Five tests of the node that arrange two voters | Their runs have version 3002. Nothing else changed | Version 3003 never seats two |
+| `a_peer_without_a_vote_waits_for_the_only_voter_...` | Before the claim it must wait for one, with no epoch, where it trained unbacked | Doubt is deleted |

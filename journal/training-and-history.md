@@ -25,4 +25,4 @@ Models that had only the documents used each feature.
 
 ## What we got wrong
 
-Eight changes that were built side by side kept 32 cores at a load of 50 to 130, and most of that was the compiler. That is why so few storms were played. The large changes also landed late and together, and broke four groups of tests that nobody had run on them.
+Eight changes that were built side by side kept 32 cores at a load of 50 to 130, and most of that was the compiler. That is why so few storms were played. The large changes also landed late and together, and broke five groups of tests that nobody had run on them.

@@ -12,7 +12,8 @@ use swarmstep_protocol::{Charter, PeerKey, Seal};
 use tempfile::tempdir;
 
 use crate::toy::{
-    Toy, Volunteer, charter, founder, invitation, invited, newcomer, organiser, status_when, until_voters,
+    Toy, Volunteer, allow_two_voters, charter, founder, invitation, invited, newcomer, organiser, status_when,
+    until_voters,
 };
 
 fn refusal(config: Config) -> JoinError {
@@ -95,6 +96,7 @@ fn a_newcomer_gets_the_charter_by_a_host_name_and_later_needs_none_of_the_invita
 #[test]
 #[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
 fn the_peer_that_invitations_name_comes_back_from_an_empty_disk() {
+    allow_two_voters();
     let home = tempdir().unwrap();
     // No other test listens on this host, so none can answer in the first peer's place.
     let (host, folder) = (([127, 0, 0, 6], 0).into(), home.path().join("ben"));
@@ -153,6 +155,7 @@ fn a_copy_of_a_running_peers_folder_leaves_and_says_why() {
 
 #[test]
 fn one_of_two_voters_that_finds_nobody_says_so_and_answers_once_the_other_is_back() {
+    allow_two_voters();
     let home = tempdir().unwrap();
     let (first_folder, folder) = (home.path().join("first"), home.path().join("ben"));
     let first = Volunteer::start(founder(&first_folder));
@@ -177,6 +180,7 @@ fn one_of_two_voters_that_finds_nobody_says_so_and_answers_once_the_other_is_bac
 
 #[test]
 fn with_go_on_alone_one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked() {
+    allow_two_voters();
     let home = tempdir().unwrap();
     let office = Organiser::with_secret([1; 32], Arc::new(Charter { go_on_alone: true, ..(*charter("toy")).clone() }));
     let invite = |name: &str| office.invite(&name.parse().unwrap(), 0);

@@ -10,7 +10,7 @@ use swarmstep_node::status::{Phase, Wait, Warning};
 use swarmstep_node::{Config, JoinError, Status, StopError};
 use swarmstep_protocol::Note;
 
-use crate::toy::{Volunteer, founder, newcomer, non_voter, organiser, status_when, until_voters};
+use crate::toy::{Volunteer, allow_two_voters, founder, newcomer, non_voter, organiser, status_when, until_voters};
 
 #[test]
 fn the_status_agrees_with_the_seals_and_outlives_a_restart() {
@@ -135,10 +135,9 @@ fn a_peer_without_a_vote_waits_for_the_only_voter_says_so_and_is_backed_once_tha
 
     withdraw_claim(folders[0].path()).unwrap();
     let first = Volunteer::start(Config { listen: swarm, public_address: Some(swarm), ..founder(folders[0].path()) });
-    // The voter is in doubt. Anchors are made, and call nothing backed.
-    let began = status_when(&second.node.handle(), |status| status.epoch.is_some());
-    let doubted = status_when(&second.node.handle(), |status| status.epoch > began.epoch.map(|epoch| epoch + 8));
-    assert_eq!((began.backed_epoch, doubted.backed_epoch), (None, None));
+    let unclaimed = Some(Wait::Claim { is_own: false, goes_on: false });
+    let waiting = status_when(&second.node.handle(), |status| status.waits_for == unclaimed || status.epoch.is_some());
+    assert_eq!((waiting.phase, waiting.epoch, waiting.backed_epoch), (Phase::Waiting, None, None));
     assert!(vouch_for_running(folders[0].path()).unwrap());
     let back = status_when(&second.node.handle(), |status| status.backed_epoch.is_some());
     assert!(back.waiting.is_none() && back.epoch > Some(epoch.0 + 8), "{back:?}");
@@ -161,6 +160,7 @@ fn what_is_saved_is_shown_also_by_a_peer_that_has_left_and_never_for_an_epoch_be
 
 #[test]
 fn a_second_copy_of_the_first_peer_with_other_voters_is_warned_of_as_a_conflict() {
+    allow_two_voters();
     let folders = [(); 5].map(|()| tempfile::tempdir().unwrap());
     let side = |at: usize| {
         let first = Volunteer::start(founder(folders[at].path()));

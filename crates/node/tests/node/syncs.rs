@@ -15,7 +15,7 @@ use swarmstep_node::{Node, Observer};
 use swarmstep_protocol::{Assurance, Note, Seal};
 use swarmstep_tensor::Chunk;
 
-use crate::toy::{PATIENCE, Toy, founder, newcomer, until_voters};
+use crate::toy::{PATIENCE, Toy, allow_two_voters, founder, newcomer, until_voters};
 
 const TEST: &str = "syncs::every_epoch_checkpoint_update_vote_and_handover_is_synced_before_it_counts";
 /// Set in the process that is traced, to the folder that it works in.
@@ -78,6 +78,7 @@ impl Observer for Anchors {
 
 /// The founder, whose disk is watched, and a second peer, who makes for a handover.
 fn live(home: &Path) {
+    allow_two_voters();
     let (stored, checkpoints) = mpsc::channel();
     let anchors = || Anchors(File::options().create(true).append(true).open(home.join(ANCHORS_FILE)).unwrap());
     let teller = Teller { told: File::create(home.join(TOLD_FILE)).unwrap(), anchors: anchors(), stored };

@@ -1,5 +1,6 @@
 //! A toy run, whose every step can be recomputed from its seal, and peers that report what they adopt.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
@@ -16,6 +17,15 @@ const BATCH_SAMPLES: u32 = 4;
 const BATCH_TIME: Duration = Duration::from_millis(20);
 /// Only a failing test waits this long.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+
+thread_local! {
+    static VERSION: Cell<u32> = const { Cell::new(swarmstep_protocol::VERSION) };
+}
+
+/// Gives the calling test's runs version 3002, the last in which two peers become two voters.
+pub fn allow_two_voters() {
+    VERSION.set(3002);
+}
 
 pub fn model() -> Model {
     Model::flat(PARAMETERS as u64, 0.1).with_chunk_len(128)
@@ -38,7 +48,7 @@ pub fn charter(name: &str) -> Arc<Charter> {
         codec: Codec::F32,
         founder: disk::public_key(FOUNDERS_SECRET),
         go_on_alone: false,
-        clauses: swarmstep_protocol::Clauses { version: swarmstep_protocol::VERSION, ..Default::default() },
+        clauses: swarmstep_protocol::Clauses { version: VERSION.get(), ..Default::default() },
     })
 }
 
