@@ -1,6 +1,7 @@
 //! report.json: a run's figures, worked out from its record and the driver's measurements.
 
 mod attendance;
+mod ceiling;
 mod epochs;
 mod footprint;
 mod healings;
@@ -44,6 +45,9 @@ pub struct Report {
     pub epochs_per_hour: f64,
     /// What the online peers' compute alone would allow.
     pub compute_limit_per_hour: f64,
+    /// What their links allow with that compute, whatever the protocol.
+    #[serde(default)]
+    pub link_ceiling_per_hour: f64,
     /// When each of those epochs closed.
     pub closed_at_s: Vec<f64>,
     /// From one close to the next. The open gap at the end counts if it is above the median.
@@ -158,6 +162,7 @@ impl Report {
             epochs: epochs.counted.len(),
             epochs_per_hour: epochs.per_hour(),
             compute_limit_per_hour: 3600.0 * mean_samples_per_s / scenario.run.target_samples as f64,
+            link_ceiling_per_hour: ceiling::per_hour(scenario, &peers),
             closed_at_s: epochs.closed_at_s().collect(),
             epoch_s: epochs.lengths_s(),
             phases_s: mean_s(&Phased::all(lines, &history)),

@@ -47,6 +47,13 @@ impl Report {
             f,
             "Epochs       {epochs}, or {epochs_per_hour:.1} an hour (compute allows {compute_limit_per_hour:.1})"
         )?;
+        let percent_of = |limit| 100.0 * super::ratio(*epochs_per_hour, limit);
+        let ceiling = self.link_ceiling_per_hour;
+        let (of_compute, of_ceiling) = (percent_of(*compute_limit_per_hour), percent_of(ceiling));
+        writeln!(
+            f,
+            "Reached      {of_compute:.0}% of that, and {of_ceiling:.0}% of the links' ceiling of {ceiling:.1}"
+        )?;
         writeln!(
             f,
             "Epoch time   median {:.1} s, longest {:.1} s, first {first_epoch_s:.1} s",

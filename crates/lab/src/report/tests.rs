@@ -92,6 +92,25 @@ fn a_longer_branch_whose_peers_have_all_left_is_not_the_one_that_the_swarm_ends_
 }
 
 #[test]
+fn the_links_ceiling_leaves_out_what_cannot_arrive_in_time() {
+    let ceiling = |staleness: u8, up_mbit: f64| {
+        let mut scenario = scenario(40.0);
+        (scenario.run.staleness, scenario.run.padding_mb, scenario.classes[1].up_mbit) =
+            (staleness, 85.0, Some(up_mbit));
+        Report::new(&scenario, &steady(4).record(), &outcome(), &Measurements::default()).link_ceiling_per_hour
+    };
+    let assert_epoch_s =
+        |per_hour: f64, epoch_s: f64| assert!((3600.0 / per_hour - epoch_s).abs() < 0.01, "{per_hour}");
+    // The slow peer uploads for 1 s, 8 s or 800 s. With 4.5 s lost of two epochs, compute sets the pace.
+    assert_epoch_s(ceiling(1, 800.0), 6.0);
+    // 8 T + 2 (2 T - 11.5) = 60.
+    assert_epoch_s(ceiling(1, 100.0), 83.0 / 12.0);
+    assert_epoch_s(ceiling(1, 1.0), 60.0 / 8.0);
+    // 8 (T - 3.5) + 2 (T - 4.5) = 60.
+    assert_epoch_s(ceiling(0, 800.0), 9.7);
+}
+
+#[test]
 fn the_compute_limit_and_the_shares_used_follow_exits_and_slowdowns() {
     let mut script = steady(3);
     script.add(20.0, "fast-0", Entry::Offline { how: Exit::Sleep });
