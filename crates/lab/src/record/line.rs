@@ -70,6 +70,8 @@ pub enum Entry {
     DiskFull { on: bool },
     /// A contribution is handed over for averaging.
     Offered(Box<Offered>),
+    /// The peer leaves a round in which it has sent so much of one of its contributions.
+    Uploaded { id: Name, epoch: u64, bytes: u64, whole_bytes: u64 },
     /// A seal exists.
     Sealed(Box<Sealed>),
     /// The peer has stepped, in time with the swarm.

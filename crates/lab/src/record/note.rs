@@ -72,6 +72,9 @@ impl Entry {
     pub fn from_note(note: &Note, name_of: impl Fn(&PeerKey) -> Name) -> Self {
         match *note {
             Note::Offered(ref contribution) => Self::Offered(Box::new(offered(contribution))),
+            Note::Uploaded { id, epoch, bytes, whole_bytes } => {
+                Self::Uploaded { id: shortened(id), epoch: epoch.0, bytes, whole_bytes }
+            }
             Note::Sealed(ref seal) => Self::of_seal(seal, name_of),
             Note::Applied { epoch, seal, update, state, backed } => {
                 Self::Applied { epoch: epoch.0, seal: seal.into(), update: update.into(), state: state.into(), backed }
@@ -114,8 +117,12 @@ impl Entry {
 }
 
 /// A seal lists each of a thousand ids twice, so they are cut to 64 bits. The checker reports a clash.
+fn shortened(id: swarmstep_tensor::Hash) -> Name {
+    format!("{id:.16}").into()
+}
+
 fn short_id(contribution: &Contribution) -> Name {
-    format!("{:.16}", contribution.id()).into()
+    shortened(contribution.id())
 }
 
 fn offered(contribution: &Contribution) -> Offered {

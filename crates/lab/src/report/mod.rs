@@ -13,8 +13,9 @@ mod spread;
 mod summary;
 #[cfg(test)]
 pub(crate) mod tests;
+mod worth;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::path::Path;
@@ -30,6 +31,8 @@ pub use phases::Phase;
 pub(crate) use phases::{Phased, mean_s};
 use serde::{Deserialize, Serialize};
 pub use spread::Spread;
+pub use worth::FormatUse;
+use worth::Given;
 
 use crate::check::{self, Excused, Violation};
 use crate::director::{MissedEvent, Outcome};
@@ -64,6 +67,18 @@ pub struct Report {
     pub shard_resets: Option<usize>,
     /// Samples counted in each epoch.
     pub samples_per_epoch: Spread,
+    /// Their mean, with each over 1 plus the variance that its format adds.
+    #[serde(default)]
+    pub effective_samples_per_epoch: f64,
+    /// All those, over the samples that the online peers could have computed.
+    #[serde(default)]
+    pub worth: f64,
+    /// Of the bytes of contributions that were sent for the counted epochs, the share that counted.
+    #[serde(default)]
+    pub uploads_counted_share: Option<f64>,
+    /// The mean epoch's contributions, by the format that they name.
+    #[serde(default)]
+    pub formats: BTreeMap<String, FormatUse>,
     /// The share of the connected peers' online time spent within one epoch of the newest.
     pub in_sync_share: f64,
     /// From a start, waking or healing until that peer is within one epoch.
@@ -112,10 +127,19 @@ pub struct Report {
 }
 
 /// The figures of one class.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClassReport {
     /// Samples counted, over those that it could have computed.
     pub samples_used_share: f64,
+    /// Its share of the counted samples, over its share of the compute.
+    #[serde(default)]
+    pub fair_share: f64,
+    /// See [`Report::uploads_counted_share`].
+    #[serde(default)]
+    pub uploads_counted_share: Option<f64>,
+    /// See [`Report::formats`].
+    #[serde(default)]
+    pub formats: BTreeMap<String, FormatUse>,
     /// By one peer, in an hour online.
     pub sent_gb_per_hour: f64,
 }
@@ -156,6 +180,8 @@ impl Report {
         let epochs_online = |peer: &Participant| (peer.attendee.online_s() * epochs.per_hour() / 3600.0).max(1.0);
         let loads: Vec<_> = regulars.filter_map(|peer| Some((peer.measured.load?, epochs_online(peer)))).collect();
         let resets = record::Resets::of(lines);
+        let given = Given::by(|_| true, lines, &epochs);
+        let capacity_samples = total(|peer| peer.attendee.capacity_samples);
         let (violations, excuses) = check::examine(lines);
 
         Self {
@@ -171,6 +197,12 @@ impl Report {
             shard_resets: (!resets.is_empty())
                 .then(|| epochs.counted.iter().map(|(sealed, _)| resets.in_seal(sealed).len()).sum()),
             samples_per_epoch: epochs.samples(),
+            effective_samples_per_epoch: ratio(given.effective_samples, epochs.counted.len() as f64),
+            // By rates, so that the open epoch at the end does not count against it.
+            worth: ratio(given.effective_samples, epochs.counted.len() as f64)
+                * ratio(epochs.per_hour() / 3600.0, mean_samples_per_s),
+            uploads_counted_share: given.uploads_counted_share(),
+            formats: given.formats(&epochs),
             in_sync_share: ratio(attendance.in_sync_s, attendance.connected_s),
             catch_up_s: attendance.catch_ups_s.iter().copied().collect(),
             healings: healings::healings(lines, &epochs, scenario.duration_s),
@@ -183,7 +215,7 @@ impl Report {
             peak_rss_mb: if_measured(peers.iter().filter_map(Participant::peak_rss_mb).collect()),
             cpu_s_per_epoch: if_measured(peers.iter().filter_map(|peer| peer.cpu_s_per_epoch(&epochs)).collect()),
             footprint: Footprint::of(lines),
-            by_class: by_class(scenario, &peers, &epochs),
+            by_class: by_class(scenario, &peers, lines, &epochs, ratio(given.samples, capacity_samples)),
             loss: loss(lines),
             checkpoints_saved: checkpoints_saved(lines),
             events_missed: outcome.events_missed.clone(),
@@ -255,22 +287,27 @@ fn ratio(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { part / whole } else { 0.0 }
 }
 
-fn by_class(scenario: &Scenario, peers: &[Participant], epochs: &Epochs) -> BTreeMap<String, ClassReport> {
-    let mut counted: HashMap<&Name, u64> = HashMap::new();
-    for (peer, offered) in epochs.counted.iter().flat_map(|(sealed, _)| epochs.contributions(sealed)) {
-        *counted.entry(peer).or_default() += offered.sample_count();
-    }
+/// `used_share` is the whole swarm's [`ClassReport::samples_used_share`].
+fn by_class(
+    scenario: &Scenario,
+    peers: &[Participant],
+    lines: &[Line],
+    epochs: &Epochs,
+    used_share: f64,
+) -> BTreeMap<String, ClassReport> {
     let report = |class: usize| {
-        let (mut samples, mut capacity_samples, mut sent_gb, mut online_hours) = (0.0, 0.0, 0.0, 0.0);
-        for peer in peers.iter().filter(|peer| peer.enrolled.class == class) {
-            samples += counted.get(&peer.enrolled.name).map_or(0.0, |samples| *samples as f64);
-            capacity_samples += peer.attendee.capacity_samples;
-            sent_gb += peer.measured.sent_bytes as f64 / 1e9;
-            online_hours += peer.attendee.online_s() / 3600.0;
-        }
+        let members = Vec::from_iter(peers.iter().filter(|peer| peer.enrolled.class == class));
+        let total = |of: fn(&Participant) -> f64| members.iter().copied().map(of).sum::<f64>();
+        let names: HashSet<&Name> = members.iter().map(|peer| &peer.enrolled.name).collect();
+        let given = Given::by(|name| names.contains(name), lines, epochs);
+        let samples_used_share = ratio(given.samples, total(|peer| peer.attendee.capacity_samples));
+        let sent_gb = total(|peer| peer.measured.sent_bytes as f64 / 1e9);
         ClassReport {
-            samples_used_share: ratio(samples, capacity_samples),
-            sent_gb_per_hour: ratio(sent_gb, online_hours),
+            samples_used_share,
+            fair_share: ratio(samples_used_share, used_share),
+            uploads_counted_share: given.uploads_counted_share(),
+            formats: given.formats(epochs),
+            sent_gb_per_hour: ratio(sent_gb, total(|peer| peer.attendee.online_s() / 3600.0)),
         }
     };
     scenario.classes.iter().enumerate().map(|(index, class)| (class.name.clone(), report(index))).collect()

@@ -1,9 +1,10 @@
 //! A report in a few lines, for people.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use super::healings::AFTER_S;
-use super::{Load, Report, Trend};
+use super::{FormatUse, Load, Report, Trend};
 
 const VIOLATIONS_SHOWN: usize = 5;
 
@@ -40,7 +41,28 @@ impl fmt::Display for Report {
     }
 }
 
+/// What became of some peers' uploads, and the formats that make up a twentieth or more of those that counted.
+fn uploads(counted_share: Option<f64>, formats: &BTreeMap<String, FormatUse>) -> String {
+    let Some(share) = counted_share else { return "nothing uploaded".into() };
+    let all: f64 = formats.values().map(|it| it.contributions).sum();
+    let mut common = Vec::from_iter(formats.iter().filter(|(_, it)| it.contributions >= all / 20.0));
+    common.sort_by(|(_, a), (_, b)| b.contributions.total_cmp(&a.contributions));
+    let mix = common.iter().map(|(name, it)| format!("; {:.0} x {name} of {:.0}", it.contributions, it.samples_each));
+    format!("{:.0}% of uploads counted{}", 100.0 * share, String::from_iter(mix))
+}
+
 impl Report {
+    fn worth_by_class(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (worth, samples) = (self.worth, self.effective_samples_per_epoch);
+        let all = uploads(self.uploads_counted_share, &self.formats);
+        writeln!(f, "Worth        {worth:.2} of all compute, {samples:.0} effective samples an epoch, {all}")?;
+        for (name, class) in self.by_class.iter().filter(|_| self.by_class.len() > 1) {
+            let own = uploads(class.uploads_counted_share, &class.formats);
+            writeln!(f, "  {name:<10} {:.2} of its share, {own}", class.fair_share)?;
+        }
+        Ok(())
+    }
+
     fn figures(&self, f: &mut fmt::Formatter<'_>, first_epoch_s: f64) -> fmt::Result {
         let Self { epochs, epochs_per_hour, compute_limit_per_hour, epoch_s, epochs_discarded, .. } = self;
         writeln!(
@@ -63,6 +85,7 @@ impl Report {
             let phases: Vec<_> = self.phases_s.iter().map(|(phase, s)| format!("{} {s:.1}", phase.name())).collect();
             writeln!(f, "Mean epoch   {} s", phases.join(", "))?;
         }
+        self.worth_by_class(f)?;
         if let Some(resets) = self.shard_resets {
             writeln!(f, "Resets       {resets} shards started from zero after the first epoch")?;
         }

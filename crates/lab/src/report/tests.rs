@@ -123,6 +123,28 @@ fn the_compute_limit_and_the_shares_used_follow_exits_and_slowdowns() {
 }
 
 #[test]
+fn noisy_formats_lower_the_worth_and_late_or_repeated_parts_are_uploaded_in_vain() {
+    let mut script = steady(1);
+    script.close(10.0, "a2", "a1", FAST);
+    let coarse = swarmstep_tensor::Format::Rot(swarmstep_tensor::Bits::One);
+    script.offered("a2/fast-1").format = Some(coarse);
+    // The first epoch is not counted, and `fast-1` sends a fifth again in a second round.
+    let sent = [("fast-0", 1, 100), ("fast-0", 2, 100), ("fast-1", 2, 100), ("fast-1", 2, 20), ("slow-0", 2, 30)];
+    for (peer, epoch, bytes) in sent {
+        let id = format!("a{epoch}/{peer}").into();
+        script.add(10.0, peer, Entry::Uploaded { id, epoch, bytes, whole_bytes: 100 });
+    }
+    let report = report(&script, 10.0);
+    let effective = 30.0 + 30.0 / f64::from(coarse.discount());
+    assert_eq!((report.effective_samples_per_epoch, report.uploads_counted_share), (effective, Some(0.8)));
+    assert!((report.worth - effective / 100.0).abs() < 1e-9, "{}", report.worth);
+    assert_eq!(report.formats, BTreeMap::from([("1bit".into(), FormatUse { contributions: 1.0, samples_each: 30.0 })]));
+    let shares =
+        ["fast", "slow"].map(|name| &report.by_class[name]).map(|it| (it.fair_share, it.uploads_counted_share));
+    assert_eq!(shares, [(1.25, Some(200.0 / 220.0)), (0.0, Some(0.0))]);
+}
+
+#[test]
 fn time_behind_counts_from_the_healing_and_not_while_cut_off() {
     let mut script = steady(1);
     script.add(1.0, "slow-0", Entry::Cut { partition: 0, island: 0, one_way: false });

@@ -28,6 +28,7 @@ struct Input {
     amount: Amount,
     format: Option<Format>,
     chunks: BTreeMap<u32, Outgoing>,
+    sent_bytes: u64,
 }
 
 struct Outgoing {
@@ -77,7 +78,13 @@ impl Feeder {
     /// Adds a whole contribution that is not known yet.
     pub fn add_contribution(&mut self, now: Time, digest: Hash, contribution: &Contribution, chunks: &[Payload]) {
         let amount = contribution.counted();
-        self.inputs.push(Input { id: digest, amount, format: contribution.format, chunks: BTreeMap::new() });
+        self.inputs.push(Input {
+            id: digest,
+            amount,
+            format: contribution.format,
+            chunks: BTreeMap::new(),
+            sent_bytes: 0,
+        });
         self.add(now, digest, amount, (0..).zip(chunks.iter().cloned()));
     }
 
@@ -90,7 +97,7 @@ impl Feeder {
     /// Adds chunks of an input, which may be known already.
     pub fn add(&mut self, now: Time, id: Hash, amount: Amount, chunks: impl Iterator<Item = (u32, Payload)>) {
         let at = self.inputs.iter().position(|input| input.id == id).unwrap_or_else(|| {
-            self.inputs.push(Input { id, amount, format: None, chunks: BTreeMap::new() });
+            self.inputs.push(Input { id, amount, format: None, chunks: BTreeMap::new(), sent_bytes: 0 });
             self.inputs.len() - 1
         });
         for (index, payload) in chunks {
@@ -101,6 +108,11 @@ impl Feeder {
 
     pub fn has(&self, id: Hash) -> bool {
         self.inputs.iter().any(|input| input.id == id)
+    }
+
+    /// How much of an input it has sent, if any.
+    pub fn sent_bytes(&self, id: Hash) -> Option<u64> {
+        self.inputs.iter().find(|input| input.id == id).map(|input| input.sent_bytes).filter(|&bytes| bytes > 0)
     }
 
     /// Gives up every input but this one.
@@ -145,6 +157,7 @@ impl Feeder {
         let Some(input) = self.inputs.iter_mut().find(|input| input.id == id) else { return true };
         let Some(outgoing) = input.chunks.get_mut(&index) else { return true };
         outgoing.sent = Some((seat, false));
+        input.sent_bytes += outgoing.payload.bytes();
         if lane.unacknowledged == 0 && lane.rests_until + RETRY < cx.now || lane.moved_at.is_none() {
             lane.moved_at = Some(cx.now);
         }

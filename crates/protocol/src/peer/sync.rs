@@ -201,6 +201,7 @@ impl Peer {
     /// Leaves the present round for `plan`, or for none, and takes this peer's followers along.
     fn move_on(&mut self, informer: PeerId, before: Rank, plan: Option<(Arc<Plan>, Duration)>) {
         let (left, tip) = (self.round.take(), self.replica.tip().clone());
+        left.iter().for_each(|round| round.note_uploads(&mut self.cx, self.training.offers()));
         self.uplink.left_out =
             left.as_ref().is_some_and(|round| round.seat.is_some()) && self.training.offers().is_empty();
         self.follow_course();

@@ -33,11 +33,11 @@ use crate::commit::decider::Decider;
 use crate::commit::decision;
 use crate::replica::Replica;
 use crate::runtime::context::Context;
-use crate::training::formats;
+use crate::training::{Offer, formats};
 use crate::transfer::{Exchange, Uplink};
 use crate::types::chain::Chain;
 use crate::types::ids::{Contact, Epoch, PeerKey, Samples, Seat};
-use crate::types::payload::Manifest;
+use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
 use crate::types::roster::Roster;
@@ -350,6 +350,16 @@ impl Round {
         }
         if self.seat.is_some() && ready {
             cx.note(Note::Matched { epoch, found: self.member.matched });
+        }
+    }
+
+    /// Tells the user how much of these it has sent, as this peer leaves.
+    pub fn note_uploads(&self, cx: &mut Context, offers: &[Offer]) {
+        for offer in offers {
+            if let Some(bytes) = self.member.contributions.sent_bytes(offer.digest) {
+                let whole_bytes = offer.chunks.iter().map(Payload::bytes).sum();
+                cx.note(Note::Uploaded { id: offer.id, epoch: offer.contribution.epoch, bytes, whole_bytes });
+            }
         }
     }
 

@@ -127,6 +127,17 @@ pub enum Wait {
 pub enum Note {
     /// A contribution is handed over for averaging.
     Offered(Contribution),
+    /// This peer leaves a round in which it has sent parts of one of its contributions.
+    Uploaded {
+        /// The contribution's id.
+        id: Hash,
+        /// Its tag.
+        epoch: Epoch,
+        /// The size of those parts, some of which may have been sent twice.
+        bytes: u64,
+        /// The size of all its parts.
+        whole_bytes: u64,
+    },
     /// This peer has gathered the votes that make a seal, and nobody else knows yet.
     Sealed(Seal),
     /// The peer has stepped, in time with the swarm.
