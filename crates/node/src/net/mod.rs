@@ -1,6 +1,7 @@
 //! The network: ordered messages to the peers of one run, over libp2p.
 
 mod allowance;
+pub(crate) mod bare;
 mod copies;
 mod dials;
 pub(crate) mod evaluations;
