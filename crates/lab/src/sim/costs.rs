@@ -1,7 +1,7 @@
 //! How long a simulated machine's arithmetic takes.
 //!
-//! A real peer logs each job's time under `RUST_LOG=swarmstep_node=debug`. At 400M these costs lie between the median and
-//! about the 90th percentile of a hundred real peers with four cores each, since a round waits for its slower members.
+//! A real peer logs each job's time under `RUST_LOG=swarmstep_node=debug`. At 400M these costs lie about halfway between the
+//! median and the 90th percentile of a hundred real peers with four cores each, since a round waits for its slower members.
 //! journal/real-400m.md has the figures.
 
 use std::time::Duration;
@@ -15,6 +15,11 @@ const OUTPUT_BYTES_PER_S: f64 = 1e9;
 /// One core's nanoseconds to subtract one value of the owners' step from a weight, and to hash that weight.
 const SUBTRACT_NS: f64 = 0.7;
 const HASH_NS: f64 = 0.6;
+/// How many times as long as on an idle machine a factored format takes in mid-round, when the network wants the same cores.
+/// An upload's encoding took 0.6 s at the median and 1.0 s at the 90th percentile, where the rates below give 0.5 s.
+const FACTORED_ENCODING_IN_ROUND: f64 = 1.6;
+/// The same for sums, which took 4.5 and 8.0 ns for each value of each part, where the rates give 2.
+const FACTORED_SUMS_IN_ROUND: f64 = 3.1;
 
 /// One core's nanoseconds for one value.
 struct Rates {
@@ -48,19 +53,21 @@ impl Rates {
 /// Encoding a pile.
 pub fn gather(charter: &Charter, named: Option<Format>) -> Duration {
     let format = charter.upload_format(named);
-    shared(charter, encoding_s(format, charter.model.parameters() as usize))
+    let in_round = if matches!(format, Format::Factored(_)) { FACTORED_ENCODING_IN_ROUND } else { 1.0 };
+    shared(charter, in_round * encoding_s(format, charter.model.parameters() as usize))
 }
 
 /// Summing each column's parts, and encoding the sums in `format`.
 pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Duration {
-    let Some(parts) = columns.iter().flatten().next().map(|part| Rates::of(part.format())) else {
-        return Duration::ZERO;
-    };
+    let Some(first) = columns.iter().flatten().next() else { return Duration::ZERO };
+    let parts = Rates::of(first.format());
     // A part that has a rotation of its own is decoded by itself.
     let add_ns = if charter.upload_formats().next().is_some() { parts.decode_ns } else { parts.add_ns };
     let added: usize = columns.iter().flatten().map(|part| part.value_count()).sum();
     let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
-    shared(charter, (added as f64 * add_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
+    let in_round = if matches!(format, Format::Factored(_)) { FACTORED_SUMS_IN_ROUND } else { 1.0 };
+    let adding_s = (added as f64 * add_ns + given as f64 * parts.decode_ns) / 1e9;
+    shared(charter, in_round * (adding_s + encoding_s(format, given)))
 }
 
 /// The optimizer on one shard. Four cores are twice as fast as one on a lone shard. On several they are 2.6 times as fast

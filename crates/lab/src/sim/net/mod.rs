@@ -29,11 +29,12 @@ use crate::director::Partitions;
 use crate::report::PeerLoad;
 use crate::scenario::{Enrolled, Link};
 
-/// What a message costs beyond its own bytes: a frame's header, at most 12 bytes for the multiplexer, and a Noise record's.
-const FRAME_BYTES: u64 = 9 + RECORD_BYTES;
-const RECORD_BYTES: u64 = 12 + 18;
-/// A long message needs another header and record after this many bytes.
-const RECORD_CAPACITY_BYTES: u64 = 16 << 10;
+/// What a message costs beyond its own bytes: a frame's header, and those of its first packet.
+const FRAME_BYTES: u64 = 9 + PACKET_HEADER_BYTES;
+/// Ethernet's 18, IPv4's 20, UDP's 8, and QUIC's 34 with its tag and a stream frame's header. Acknowledgements are free.
+const PACKET_HEADER_BYTES: u64 = 18 + 20 + 8 + 34;
+/// What is left for a stream in QUIC's largest datagram, of 1,452 bytes.
+const PACKET_CAPACITY_BYTES: u64 = 1452 - 34;
 /// What a connection still carries in the moment that a leaving peer waits for its last messages.
 const FAREWELL_BYTES: u64 = 128 << 10;
 /// How many round trips after its first contact a peer has been called back, and knows that it can be dialled.
@@ -299,13 +300,18 @@ impl Network {
 }
 
 impl Letter {
+    /// With the headers of the packets that they fill.
     fn tensor_bytes(&self) -> u64 {
-        self.payload.as_ref().map_or(0, |chunk| chunk.bytes())
+        self.payload.as_ref().map_or(0, |chunk| in_packets(chunk.bytes()))
     }
 
     /// What it costs on a link, with its chunk at a real one's size.
     pub fn wire_bytes(&self) -> u64 {
-        let bytes = self.message.encoded_len() as u64 + self.tensor_bytes();
-        FRAME_BYTES + bytes + bytes / RECORD_CAPACITY_BYTES * RECORD_BYTES
+        FRAME_BYTES + in_packets(self.message.encoded_len() as u64) + self.tensor_bytes()
     }
+}
+
+/// So many bytes, and the headers of every packet after the first.
+fn in_packets(bytes: u64) -> u64 {
+    bytes + bytes / PACKET_CAPACITY_BYTES * PACKET_HEADER_BYTES
 }
