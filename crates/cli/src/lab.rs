@@ -9,11 +9,17 @@ mod run;
 mod sim;
 mod source;
 mod sweep;
+mod time;
 mod tracing;
 
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Subcommand;
+use swarmstep_lab::folder::FolderError;
+use swarmstep_lab::record::{self, Line};
 use swarmstep_lab::report::Report;
 use swarmstep_lab::sim::say;
 
@@ -44,6 +50,8 @@ pub enum Command {
     Fuzz(fuzz::Fuzz),
     /// Draw where a run's time and memory went, as SVG files beside its record
     Plot(plot::Plot),
+    /// Print when a run's machines finished each step of an epoch, what they did until then, and who was last
+    Time(time::Time),
 }
 
 impl Command {
@@ -64,12 +72,20 @@ impl Command {
             Self::Sweep(sweep) => sweep.execute(),
             Self::Fuzz(fuzz) => fuzz.execute(),
             Self::Plot(plot) => plot.execute(),
+            Self::Time(time) => time.execute(),
             Self::Show(source) => {
                 say(format_args!("{}", source.load()?.to_toml().trim_end()));
                 Ok(ExitCode::SUCCESS)
             }
         }
     }
+}
+
+/// The record in a run's folder.
+fn read_record(dir: &Path) -> Result<Vec<Line>, Failure> {
+    let path = dir.join("record.jsonl");
+    let file = File::open(&path).map_err(|error| FolderError::Unusable(path, error))?;
+    Ok(record::read(BufReader::new(file))?)
 }
 
 /// The exit code where promises were broken, but only by open bugs.

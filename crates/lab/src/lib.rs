@@ -21,3 +21,4 @@ pub mod report;
 pub mod scenario;
 pub mod sim;
 pub mod standin;
+pub mod time_table;

@@ -21,6 +21,7 @@ pub(crate) enum Labour {
 #[derive(Debug, Default)]
 pub struct Counters {
     sent_bytes: [AtomicU64; Traffic::State as usize + 1],
+    received_bytes: AtomicU64,
     dht: Mutex<BusiestSecond>,
     cpu_ns: [AtomicU64; Labour::Step as usize + 1],
 }
@@ -36,6 +37,11 @@ impl Counters {
     /// The bytes of the messages and chunks of one class that were written to connections, before encryption.
     pub fn sent_bytes(&self, traffic: Traffic) -> u64 {
         self.sent_bytes[traffic as usize].load(Relaxed)
+    }
+
+    /// The bytes of the messages and chunks that have arrived.
+    pub fn received_bytes(&self) -> u64 {
+        self.received_bytes.load(Relaxed)
     }
 
     /// The most DHT requests, sent and served, in any one second. Kademlia's own requests count too.
@@ -58,6 +64,10 @@ impl Counters {
 
     pub(crate) fn count_sent(&self, traffic: Traffic, bytes: u64) {
         self.sent_bytes[traffic as usize].fetch_add(bytes, Relaxed);
+    }
+
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.received_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     pub(crate) fn count_dht_requests(&self, now: Time, requests: u64) {

@@ -1,14 +1,12 @@
 //! `swarmstep lab plot`.
 
-use std::fs::File;
-use std::io::BufReader;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_lab::folder::FolderError;
+use swarmstep_lab::plot;
 use swarmstep_lab::sim::say;
-use swarmstep_lab::{plot, record};
 
 use crate::Failure;
 
@@ -20,9 +18,7 @@ pub struct Plot {
 
 impl Plot {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let path = self.dir.join("record.jsonl");
-        let file = File::open(&path).map_err(|error| FolderError::Unusable(path, error))?;
-        let lines = record::read(BufReader::new(file))?;
+        let lines = super::read_record(&self.dir)?;
         let written = plot::write(&self.dir, &lines).map_err(|error| FolderError::Unusable(self.dir, error))?;
         written.iter().for_each(|file| say(format_args!("{}", file.display())));
         if written.is_empty() {

@@ -1,12 +1,12 @@
 //! `swarmstep lab run`.
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_lab::hosts::{Plan, Terms};
-use swarmstep_lab::launch::{self, Finished, KernelLinks, Setting, Share};
+use swarmstep_lab::launch::{self, Finished, KernelLinks, Program, Setting, Share};
 
 use super::source::Source;
 use crate::Failure;
@@ -39,6 +39,11 @@ pub struct Run {
     // such peers. See journal/kernel-links.md.
     #[arg(long, requires = "kernel_links")]
     allow_bbr: bool,
+    /// Have each peer record its use of processor, link and disk five times a second, for `lab time`
+    // Shows what machines were busy with. Off because it makes the record several times as large, and costs each peer
+    // some processor time. Turn it on before you choose what to speed up. See journal/where-the-time-goes.md.
+    #[arg(long, conflicts_with = "kernel_links")]
+    usage: bool,
     #[command(flatten)]
     many: ManyHosts,
 }
@@ -70,20 +75,21 @@ struct ManyHosts {
 impl Run {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         // This goes on naming the running program even if a rebuild replaces its file in mid-run.
-        let program = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
+        let path = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
+        let program = Program { path: &path, notes_usage: self.usage };
         if let Some((place, start_at_s)) = self.many.place.zip(self.many.start_at) {
-            return self.play_share(&program, place, start_at_s);
+            return self.play_share(program, place, start_at_s);
         }
         let links = KernelLinks { loss_percent: self.loss_percent, allow_bbr: self.allow_bbr };
         let kernel_links = self.kernel_links.then_some(links);
-        let setting = Setting { program: &program, out: &self.out, port: self.port, kernel_links };
+        let setting = Setting { program, out: &self.out, port: self.port, kernel_links };
         let finished = launch::run(&self.source.load()?, setting)?;
         // The exit code is the run's verdict, whether or not anybody still reads the output.
         let _ = self.summarise(&finished);
         Ok(super::exit_code([&finished.report]))
     }
 
-    fn play_share(self, program: &Path, place: usize, start_at_s: u64) -> Result<ExitCode, Failure> {
+    fn play_share(self, program: Program, place: usize, start_at_s: u64) -> Result<ExitCode, Failure> {
         let ManyHosts { hosts, lead_s, disks, round_trip_ms, .. } = self.many;
         let plan = Plan::new(Terms { scenario: self.source.load()?, hosts, start_at_s, lead_s })?;
         let (disks, first_port) = (disks.unwrap_or_else(|| self.out.join("disks")), self.port.unwrap_or(FIRST_PORT));

@@ -162,7 +162,7 @@ fn median_epoch_s(history: &History) -> f64 {
 
 impl<'a> Swarm<'a> {
     fn follow(&mut self, line: &'a Line) {
-        if matches!(line.entry, Entry::Doing { .. } | Entry::Offered(_)) {
+        if matches!(line.entry, Entry::Doing { .. } | Entry::Offered(_) | Entry::Usage(_)) {
             if let Some(peer) = line.peer.as_ref().and_then(|name| self.peers.get_mut(name)) {
                 peer.marks.follow(line.t, &line.entry, peer.writes);
             }

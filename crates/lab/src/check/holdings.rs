@@ -138,7 +138,7 @@ impl<'a> Holdings<'a> {
                     peer.is_unvouched &= !(warrant.signers.contains(name) && peer.can_be_ordered(is_only_peer));
                 }
             }
-            Entry::Doing { .. } | Entry::Offered(_) => return,
+            Entry::Doing { .. } | Entry::Offered(_) | Entry::Usage(_) => return,
             _ => {}
         }
         if is_trouble(&line.entry) {

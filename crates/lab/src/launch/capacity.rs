@@ -4,9 +4,11 @@ use std::path::Path;
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::statvfs::statvfs;
+use swarmstep_protocol::PeerKey;
 
 use super::kernel;
 use crate::scenario::{Deed, PaddingOptimizer, Scenario};
+use crate::standin::StandIn;
 
 /// A peer's process, without its tensors.
 const PROCESS_MB: f64 = 10.0;
@@ -15,7 +17,8 @@ const THREADS_PER_PEER: f64 = 9.0;
 const DESCRIPTORS_PER_PEER: f64 = 3.0;
 const DESCRIPTORS_SPARE: f64 = 64.0;
 /// A few holders each keep a few checkpoints.
-const CHECKPOINT_COPIES: f64 = 12.0;
+const HOLDERS: f64 = 4.0;
+const CHECKPOINTS_EACH: f64 = 3.0;
 
 /// The machine has too little of something.
 #[derive(Debug, thiserror::Error)]
@@ -33,7 +36,10 @@ pub(super) fn check(scenario: &Scenario, out: &Path, hosts: usize) -> Result<(),
     let peers = all_peers / hosts as f64;
     let gradient_mb = scenario.run.padding_mb;
     let state_mb = gradient_mb * if scenario.run.padding_optimizer == PaddingOptimizer::AdamW { 3.0 } else { 1.0 };
-    let stored_states = CHECKPOINT_COPIES.min(3.0 * peers) + quitters(scenario) / hosts as f64;
+    let keeps_one_state = StandIn::of(scenario).charter(&scenario.run, &[], PeerKey([0; 32])).is_large();
+    let tensors_mb = if keeps_one_state { state_mb } else { 2.0 * state_mb + gradient_mb };
+    let holders = (HOLDERS / hosts as f64).max(1.0).min(peers);
+    let stored_states = holders * CHECKPOINTS_EACH + quitters(scenario) / hosts as f64;
 
     let memory_limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
     let memory_bytes = memory_limits.into_iter().filter_map(kernel::number).chain(kernel::available_memory_bytes());
@@ -42,7 +48,7 @@ pub(super) fn check(scenario: &Scenario, out: &Path, hosts: usize) -> Result<(),
     let megabytes = |bytes: Option<u64>| bytes.map(|bytes| bytes / 1_000_000);
 
     let needs = [
-        ("MB of memory", peers * (PROCESS_MB + 2.0 * state_mb + gradient_mb), megabytes(memory_bytes.min())),
+        ("MB of memory", peers * (PROCESS_MB + tensors_mb), megabytes(memory_bytes.min())),
         (
             "file descriptors (ulimit -n)",
             (peers * DESCRIPTORS_PER_PEER).max(all_peers) + DESCRIPTORS_SPARE,

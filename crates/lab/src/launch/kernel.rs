@@ -1,6 +1,7 @@
 //! Figures that Linux keeps about processes and the machine. One that cannot be read is `None`.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use nix::sched::sched_getaffinity;
@@ -44,6 +45,20 @@ pub(super) fn open_files(pid: Pid) -> Option<u64> {
 /// The time that all of a process's threads have run.
 pub(super) fn cpu_time(pid: Pid) -> Option<Duration> {
     Some(clock_gettime(clock_getcpuclockid(pid).ok()?).ok()?.into())
+}
+
+/// The name of the thread that has this folder in /proc, and the letter of its state.
+pub(super) fn thread_state(folder: &Path) -> Option<(String, char)> {
+    let text = fs::read_to_string(folder.join("stat")).ok()?;
+    let (name, rest) = text.split_once('(')?.1.rsplit_once(") ")?;
+    Some((name.into(), rest.chars().next()?))
+}
+
+/// How long that thread has run, and how long it has waited for a core.
+pub(super) fn thread_times(folder: &Path) -> Option<[Duration; 2]> {
+    let text = fs::read_to_string(folder.join("schedstat")).ok()?;
+    let mut times = text.split_whitespace().map(|ns| ns.parse().ok().map(Duration::from_nanos));
+    Some([times.next()??, times.next()??])
 }
 
 /// Clock ticks of the cores that this process may use, by whoever used them.

@@ -15,6 +15,7 @@ mod progress;
 mod share;
 mod stage;
 mod troupe;
+mod usage;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -43,11 +44,20 @@ use crate::report::Report;
 use crate::scenario::{Enrolled, Scenario};
 use crate::standin::StandIn;
 
+/// What the peers' processes run.
+#[derive(Clone, Copy, Debug)]
+pub struct Program<'a> {
+    /// A program that calls [`peer()`] when its arguments are `lab peer NAME`.
+    pub path: &'a Path,
+    /// Whether each writes `usage` lines.
+    pub notes_usage: bool,
+}
+
 /// Where and how to run.
 #[derive(Clone, Copy, Debug)]
 pub struct Setting<'a> {
-    /// A program that calls [`peer()`] when its arguments are `lab peer NAME`.
-    pub program: &'a Path,
+    /// What the peers run.
+    pub program: Program<'a>,
     /// The folder to write to.
     pub out: &'a Path,
     /// The port for the peers to listen on, or any free one.

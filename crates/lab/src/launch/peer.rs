@@ -8,6 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use nix::sys::prctl::set_pdeathsig;
@@ -28,6 +29,7 @@ use tracing_subscriber::prelude::*;
 
 use super::clock::Clock;
 use super::pipe::{self, Assignment, Briefing, Tally, Word};
+use super::usage::{USAGE_EVERY, UsageMeter};
 use crate::link::{LinkTransport, Router, Table, datagrams};
 use crate::record::{Entry, Line, Name};
 use crate::standin::{Controls, Network, StandIn};
@@ -89,8 +91,11 @@ async fn live() -> Result<(), PeerError> {
     let mut ended = tokio::task::spawn_blocking(|| node.wait());
     let mut tallies = tokio::time::interval(TALLY_EVERY);
     tallies.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let (mut meter, mut readings) = (UsageMeter::default(), tokio::time::interval(USAGE_EVERY));
+    readings.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         tokio::select! {
+            _ = readings.tick(), if assignment.notes_usage => peer.note_usage(&mut meter),
             briefing = read(&mut input) => peer.follow(briefing?),
             Ok(()) = peer.adopted.changed(), if peer.loss_owed => peer.pay_loss(),
             _ = tallies.tick() => peer.tally(),
@@ -218,6 +223,11 @@ impl Peer {
             self.loss_owed = false;
             record(self.clock, Entry::Loss { epoch, value: self.stand_in.loss_of(&network) });
         }
+    }
+
+    fn note_usage(&self, meter: &mut UsageMeter) {
+        let sent_bytes = self.router.row().counters.sent_bytes.load(Relaxed);
+        record(self.clock, Entry::Usage(meter.read(sent_bytes, self.node.counters().received_bytes())));
     }
 
     fn tally(&mut self) {

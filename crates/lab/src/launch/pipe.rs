@@ -30,6 +30,7 @@ pub(super) struct Assignment {
     pub index: usize,
     pub folder: PathBuf,
     pub batch: u32,
+    pub notes_usage: bool,
 }
 
 /// Every later line in. Each replaces the last, and also says that the table of links may have changed.

@@ -1,7 +1,6 @@
 //! All of a run's peers and their network, as something that takes the director's orders.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -55,7 +54,7 @@ impl Troupe {
     pub(super) fn new(
         scenario: &Scenario,
         organiser: &Organiser,
-        program: &Path,
+        program: super::Program,
         folder: &Folder,
         port: u16,
         homes: Option<&Rc<Homes>>,
@@ -91,9 +90,10 @@ impl Troupe {
                 index: peer.index,
                 folder: folder.peer(&peer.name),
                 batch: peer.batch,
+                notes_usage: program.notes_usage,
             };
             let keeper = Keeper {
-                program: program.into(),
+                program: program.path.into(),
                 host: homes.map(|homes| homes.host(peer.index)),
                 name: peer.name.clone(),
                 log: folder.log(&peer.name),

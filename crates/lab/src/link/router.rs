@@ -44,7 +44,7 @@ impl Router {
         self.table.ip(self.peer)
     }
 
-    pub(super) fn row(&self) -> &Row {
+    pub(crate) fn row(&self) -> &Row {
         &self.table.rows()[self.peer]
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::record::{Entry, History, Line, Name};
+use crate::record::{Entry, History, Line, Name, class_of};
 use crate::report::{Phase, Phased, Spread};
 use crate::scenario::Activity;
 
@@ -101,11 +101,6 @@ fn turns(lines: &[Line]) -> HashMap<(&Name, u64), Turn> {
         }
     }
     turns
-}
-
-/// A class's peers are `NAME-0`, `NAME-1` and so on.
-fn class_of(peer: &str) -> &str {
-    peer.rsplit_once('-').map_or(peer, |(class, _)| class)
 }
 
 fn up_mbit(lines: &[Line], class: &str) -> Option<f64> {

@@ -13,6 +13,11 @@ use crate::scenario::{Activity, Deed};
 /// The name of a peer or of a contribution. It is shared, since a record repeats each many times.
 pub type Name = Arc<str>;
 
+/// A class's peers are `NAME-0`, `NAME-1` and so on.
+pub fn class_of(peer: &str) -> &str {
+    peer.rsplit_once('-').map_or(peer, |(class, _)| class)
+}
+
 /// How often the lab writes a `footprint` line for each real peer.
 pub const FOOTPRINT_EVERY: Duration = Duration::from_secs(5);
 
@@ -156,9 +161,28 @@ pub enum Entry {
     Loss { epoch: u64, value: f64 },
     /// The lab has looked at what the peer's process and its folder hold.
     Footprint { rss_bytes: u64, disk_bytes: u64, open_files: u64 },
+    /// What a real peer has used since its last such line.
+    Usage(Usage),
     /// An event that this version does not know.
     #[serde(other)]
     Unknown,
+}
+
+/// The fields of a `usage` line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    /// The processor time of all threads but the network's.
+    pub arithmetic_ms: u64,
+    /// That of the threads for the protocol, the sockets and the emulated link.
+    pub network_ms: u64,
+    /// How long those waited for a core.
+    pub queued_ms: u64,
+    /// What has left its emulated uplink.
+    pub sent_kb: u64,
+    /// The messages and chunks that have arrived.
+    pub received_kb: u64,
+    /// Whether a thread is reading, writing or syncing a file just now.
+    pub on_disk: bool,
 }
 
 /// An answer that is not marked as unconfirmed claims to be backed.

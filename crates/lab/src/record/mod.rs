@@ -19,7 +19,8 @@ pub use file::{ReadError, read, write};
 pub use history::{History, Known};
 pub use keys::Keys;
 pub use line::{
-    Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Stewardship, Wait, Warranted,
+    Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Stewardship, Usage, Wait, Warranted,
+    class_of,
 };
 pub use listing::Listing;
 pub use merge::Merger;

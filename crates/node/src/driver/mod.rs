@@ -330,6 +330,7 @@ impl Driver {
                 });
                 let message = decoded.ok()?;
                 self.count(message.traffic());
+                self.counters.count_received(body.len() + chunk.as_ref().map_or(0, |chunk| chunk.bytes().len()));
                 if matches!(message, Message::Hail(_) | Message::Round(..)) {
                     self.admission.take_for_machine(&from.key);
                 }

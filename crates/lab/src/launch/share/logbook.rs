@@ -64,7 +64,7 @@ impl<'a> Logbook<'a> {
             }
             _ => {}
         }
-        use Entry::{Decider, Doing, Footprint, Grouped, Loss, Matched, Reached};
+        use Entry::{Decider, Doing, Footprint, Grouped, Loss, Matched, Reached, Usage};
         self.is_urgent |= !matches!(
             line.entry,
             Decider { .. }
@@ -74,6 +74,7 @@ impl<'a> Logbook<'a> {
                 | Loss { .. }
                 | Matched { .. }
                 | Reached { .. }
+                | Usage(_)
         );
         line.t = coarse(line.t);
         self.writer.write(&Item::Line(line))

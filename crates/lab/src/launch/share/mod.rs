@@ -28,8 +28,8 @@ use crate::standin::StandIn;
 /// Where and how one host plays its share.
 #[derive(Clone, Copy, Debug)]
 pub struct Share<'a> {
-    /// A program that calls [`peer()`](super::peer()) when its arguments are `lab peer NAME`.
-    pub program: &'a Path,
+    /// What the peers run.
+    pub program: super::Program<'a>,
     /// This host's place in the list, from 0.
     pub place: usize,
     /// The folder for this host's log.
