@@ -18,7 +18,7 @@ mod tests {
     use fearless_simd::Level;
 
     use crate::codec::noise::draw;
-    use crate::{Chunk, Codec, Coded, Hash, Stage};
+    use crate::{Chunk, Codec, Coded, Format, Hash, Stage};
 
     thread_local!(pub static FORCED: Cell<Option<Level>> = const { Cell::new(None) });
 
@@ -69,6 +69,44 @@ mod tests {
                 "6a3004d508e7",
                 "with {level:?}"
             );
+        }
+    }
+
+    /// Many tiles of values, in some of which are zeros, small rows, a block of zeros, or huge or tiny blocks.
+    fn uneven_gradient(peer: u64, len: u64) -> Chunk {
+        let value = |index: u64| {
+            let plain = draw(peer, index) as i16 as f32 + 0.5;
+            match (index / 256 + peer) % 97 {
+                0 if index.is_multiple_of(9) => 0.0,
+                20..24 if index / 200 % 2 == 0 => plain / 64.0,
+                40 => 0.0,
+                60 => plain * 1e28,
+                80 => plain * 1e-42,
+                _ => plain,
+            }
+        };
+        Chunk::from_values((0..len).map(value).collect())
+    }
+
+    /// Recorded at commit db21311a. The hashes cover the signs of zeros, which can reach a weight.
+    #[test]
+    fn parts_of_every_rotating_format_decode_and_add_up_to_the_recorded_bits() {
+        let formats = Format::ALL[..21].iter().filter(|format| format.rotates());
+        for level in levels() {
+            FORCED.set(Some(level));
+            let mut hashes = Vec::new();
+            for (len, width) in [(100_100, 200), (131_072, 1024), (300, 7)] {
+                let starts = Vec::from_iter((0..len).step_by(width));
+                let part = |(peer, &format)| Coded::encode(format, &uneven_gradient(peer, len.into()), &starts, peer);
+                let mut parts: Vec<Coded> = (0..).zip(formats.clone()).map(part).collect();
+                hashes.extend(parts.iter().flat_map(|part| [part.hash(), part.decode().hash()]));
+                for _ in 0..2 {
+                    hashes.push(Coded::total(&parts, Some(3.0)).hash());
+                    hashes.push(Codec::FACTORED.sum(&parts, &starts, None, Stage::GroupSum).hash());
+                    parts.reverse();
+                }
+            }
+            assert_eq!(format!("{:.12}", Hash::root(&hashes)), "d989147c568f", "with {level:?}");
         }
     }
 
