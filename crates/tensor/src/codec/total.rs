@@ -88,9 +88,7 @@ impl<'a> Total<'a> {
             add(other.0.as_flattened(), blocks);
         }
         for low_rank in &mut self.low_ranks {
-            for (index, block) in (first_block..).zip(blocks.iter_mut()) {
-                low_rank.add_block(simd, index, block);
-            }
+            low_rank.add_blocks(simd, first_block, blocks);
         }
         let (values, padding) = blocks.as_flattened_mut().split_at_mut(len);
         if let Some(divisor) = self.divisor {

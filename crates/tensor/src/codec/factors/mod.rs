@@ -16,6 +16,7 @@
 //!
 //! An entry that is cut short, out of order or outside the chunk is ignored, with all that follow.
 
+mod products;
 mod search;
 
 use std::collections::VecDeque;
@@ -93,13 +94,14 @@ pub(super) fn take_out(values: &mut [f32], row_starts: &[u32], seed: u64, mut se
     for shape in Shape::all_in(row_starts, values.len(), section.len()) {
         let entry = entry(&values[shape.span()], shape, seed);
         let factors = Factors::read(&mut &entry[..], 0..values.len()).expect("the entry was just written");
-        dispatch!(level(), _simd => factors.subtract_from(&mut values[shape.span()]));
+        dispatch!(level(), simd => factors.subtract_from(simd, &mut values[shape.span()]));
         section.split_off_mut(..entry.len()).expect("each entry fits its share").copy_from_slice(&entry);
     }
 }
 
 fn entry(matrix: &[f32], shape: Shape, seed: u64) -> Vec<u8> {
-    let exponent = |row| Some((chunk::peak(row).to_bits() >> 23) as u8).filter(|it| EXPONENTS.contains(it));
+    let peak = |row| dispatch!(level(), _simd => chunk::peak(row));
+    let exponent = |row| Some((peak(row).to_bits() >> 23) as u8).filter(|it| EXPONENTS.contains(it));
     let exponents: Vec<Option<u8>> = matrix.chunks(shape.width).map(exponent).collect();
     let largest = exponents.iter().flatten().copied().max().unwrap_or(0);
     let halvings = |row: &Option<u8>| row.map_or(NO_UNIT, |own| (largest - own).min(NO_UNIT));
@@ -158,21 +160,29 @@ impl Factors {
         if peak.is_nan() { f32::INFINITY } else { peak * 1.001 }
     }
 
-    /// Adds the product's values from a place in a row on.
+    /// Adds the product's values from its place `at` on.
     #[inline(always)]
-    fn add_row(&self, row: usize, column: usize, values: &mut [f32]) {
+    fn add_from<S: Simd>(&self, simd: S, mut at: usize, mut total: &mut [f32]) {
         let Shape { height, width, rank, .. } = self.shape;
-        let terms = (0..rank).map(|at| (self.left[at * height + row], &self.right.values()[at * width + column..]));
-        search::add_multiples(values, terms);
+        let right = self.right.values();
+        while !total.is_empty() {
+            let (row, column) = (at / width, at % width);
+            let columns = total.len().min(width - column);
+            let len = if columns == width { total.len() / width * width } else { columns };
+            let (rows, later) = total.split_at_mut(len);
+            let terms = (0..rank).map(|at| (&self.left[at * height + row..], &right[at * width + column..]));
+            products::add_outer(simd, rows, columns, terms);
+            (at, total) = (at + len, later);
+        }
     }
 
     /// Zeros stay zero, and nothing else becomes zero.
     #[inline(always)]
-    fn subtract_from(&self, matrix: &mut [f32]) {
-        let mut product = vec![0.0; self.shape.width];
-        for (row, values) in matrix.chunks_mut(self.shape.width).enumerate() {
+    fn subtract_from<S: Simd>(&self, simd: S, matrix: &mut [f32]) {
+        let mut product = vec![0.0; 4 * self.shape.width];
+        for (at, values) in (0..).step_by(product.len()).zip(matrix.chunks_mut(product.len())) {
             product.fill(0.0);
-            self.add_row(row, 0, &mut product);
+            self.add_from(simd, at, &mut product[..values.len()]);
             for (value, &low) in values.iter_mut().zip(&product) {
                 let rest = if *value == low { low * f32::EPSILON } else { *value - low };
                 *value = if *value == 0.0 { 0.0 } else { rest };
@@ -197,34 +207,38 @@ impl<'a> LowRank<'a> {
         self.entries.iter().map(Factors::peak).fold(0.0, f32::max)
     }
 
+    /// Adds its part of some blocks. Those that have no zeros are taken together, since their rows share the right factor.
     #[inline(always)]
-    pub fn add_block<S: Simd>(&mut self, simd: S, index: usize, total: &mut Block) {
-        while self.entries.front().is_some_and(|entry| entry.shape.span().end <= index * BLOCK_LEN) {
+    pub fn add_blocks<S: Simd>(&mut self, simd: S, first_block: usize, blocks: &mut [Block]) {
+        while self.entries.front().is_some_and(|entry| entry.shape.span().end <= first_block * BLOCK_LEN) {
             self.entries.pop_front();
         }
-        if let Some(entry) = self.rest.gains.take(index) {
-            let (mut own, mut gains) = ([0.0; BLOCK_LEN], [1.0; BLOCK_LEN]);
-            self.add_product(index, &mut own);
-            entry.apply(simd, &mut gains);
-            for ((total, value), gain) in total.iter_mut().zip(own).zip(gains) {
-                *total += if gain == 0.0 { 0.0 } else { value };
+        let mut done = 0;
+        for at in 0..blocks.len() {
+            let entry = self.rest.gains.take(first_block + at);
+            if entry.is_some() || self.rest.is_zero(first_block + at) {
+                self.add_product(first_block + done, blocks[done..at].as_flattened_mut());
+                done = at + 1;
             }
-        } else if !self.rest.is_zero(index) {
-            self.add_product(index, total);
+            if let Some(entry) = entry {
+                let (mut own, mut gains) = ([0.0; BLOCK_LEN], [1.0; BLOCK_LEN]);
+                self.add_product(first_block + at, &mut own);
+                entry.apply(simd, &mut gains);
+                for ((total, value), gain) in blocks[at].iter_mut().zip(own).zip(gains) {
+                    *total += if gain == 0.0 { 0.0 } else { value };
+                }
+            }
         }
+        self.add_product(first_block + done, blocks[done..].as_flattened_mut());
     }
 
-    #[inline(always)]
-    fn add_product(&self, index: usize, total: &mut Block) {
-        let first = index * BLOCK_LEN;
-        for entry in self.entries.iter().take_while(|entry| entry.shape.start < first + BLOCK_LEN) {
-            let Shape { start, width, .. } = entry.shape;
-            let (mut at, end) = (first.max(start), entry.shape.span().end.min(first + BLOCK_LEN));
-            while at < end {
-                let (row, column) = ((at - start) / width, (at - start) % width);
-                let len = (width - column).min(end - at);
-                entry.add_row(row, column, &mut total[at - first..][..len]);
-                at += len;
+    fn add_product(&self, first_block: usize, total: &mut [f32]) {
+        let (first, end) = (first_block * BLOCK_LEN, first_block * BLOCK_LEN + total.len());
+        for entry in self.entries.iter().take_while(|entry| entry.shape.start < end) {
+            let (from, to) = (first.max(entry.shape.start), end.min(entry.shape.span().end));
+            if from < to {
+                let total = &mut total[from - first..to - first];
+                dispatch!(level(), simd => entry.add_from(simd, from - entry.shape.start, total));
             }
         }
     }

@@ -1,18 +1,13 @@
 //! Finds a matrix's strongest directions, by subspace iteration from a random start.
-//!
-//! The products are written out here since a library's kernels give other bits on other CPUs.
 
-use fearless_simd::prelude::*;
-use fearless_simd::{dispatch, f32x8};
+use fearless_simd::{Simd, dispatch};
 
-use crate::codec::block::{LANES, add_lanes};
+use super::products::{add_outer, dot, dots};
 use crate::codec::level::level;
 use crate::codec::noise::draw;
 
 /// With one pass the rest of a real gradient has a tenth more noise.
 const PASSES: usize = 2;
-/// Values that stay in registers while something is added to them.
-const STRIP: usize = 64;
 /// Rows that stay in the cache while every direction uses them.
 const ROWS_AT_ONCE: usize = 8;
 /// What is left of a direction is only rounding below this share of its squared length.
@@ -42,9 +37,11 @@ impl<'a> Rows<'a> {
             let right = self.right_for(&left);
             left.fill(0.0);
             dispatch!(level(), simd => {
+                let mut products = vec![0.0; rank];
                 for &(row, inverse, values) in &self.rows {
-                    for (at, direction) in right.chunks(self.width).enumerate() {
-                        left[at * self.height + row] = dot(simd, values, direction) * inverse;
+                    dots(simd, &right, values, &mut products);
+                    for (at, product) in products.iter().enumerate() {
+                        left[at * self.height + row] = product * inverse;
                     }
                 }
                 orthonormalise(simd, &mut left, self.height);
@@ -55,51 +52,18 @@ impl<'a> Rows<'a> {
 
     /// The right factor that goes best with these orthonormal directions.
     pub fn right_for(&self, left: &[f32]) -> Vec<f32> {
-        let mut right = vec![0.0; left.len() / self.height * self.width];
-        dispatch!(level(), _simd => for rows in self.rows.chunks(ROWS_AT_ONCE) {
-            for (left, right) in left.chunks(self.height).zip(right.chunks_mut(self.width)) {
-                add_multiples(right, rows.iter().map(|&(row, inverse, values)| (left[row] * inverse, values)));
+        let rank = left.len() / self.height;
+        let (mut right, mut factors) = (vec![0.0; rank * self.width], vec![0.0; ROWS_AT_ONCE * rank]);
+        dispatch!(level(), simd => for rows in self.rows.chunks(ROWS_AT_ONCE) {
+            for (factors, &(row, inverse, _)) in factors.chunks_mut(rank).zip(rows) {
+                for (at, factor) in factors.iter_mut().enumerate() {
+                    *factor = left[at * self.height + row] * inverse;
+                }
             }
+            add_outer(simd, &mut right, self.width, factors.chunks(rank).zip(rows.iter().map(|row| row.2)));
         });
         right
     }
-}
-
-/// Adds a multiple of the first values of each term.
-#[inline(always)]
-pub(super) fn add_multiples<'a>(total: &mut [f32], terms: impl Iterator<Item = (f32, &'a [f32])> + Clone) {
-    let (strips, tail) = total.as_chunks_mut::<STRIP>();
-    for (index, strip) in strips.iter_mut().enumerate() {
-        let mut sums = *strip;
-        for (times, values) in terms.clone() {
-            add_multiple(&mut sums, times, &values[index * STRIP..][..STRIP]);
-        }
-        *strip = sums;
-    }
-    for (times, values) in terms.take(if tail.is_empty() { 0 } else { usize::MAX }) {
-        add_multiple(tail, times, &values[strips.len() * STRIP..]);
-    }
-}
-
-#[inline(always)]
-fn add_multiple(total: &mut [f32], times: f32, values: &[f32]) {
-    for (total, value) in total.iter_mut().zip(values) {
-        *total += times * value;
-    }
-}
-
-#[inline(always)]
-fn dot<S: Simd>(simd: S, first: &[f32], second: &[f32]) -> f32 {
-    let ((strips, tail), (other_strips, other_tail)) = (first.as_chunks::<STRIP>(), second.as_chunks::<STRIP>());
-    let mut sums = [f32x8::splat(simd, 0.0); STRIP / LANES];
-    for (strip, other) in strips.iter().zip(other_strips) {
-        for ((sum, own), other) in sums.iter_mut().zip(strip.chunks_exact(LANES)).zip(other.chunks_exact(LANES)) {
-            *sum += f32x8::from_slice(simd, own) * f32x8::from_slice(simd, other);
-        }
-    }
-    let [a, b, c, d, e, f, g, h] = sums;
-    let whole = add_lanes(((a + b) + (c + d)) + ((e + f) + (g + h)));
-    tail.iter().zip(other_tail).fold(whole, |sum, (own, other)| sum + own * other)
 }
 
 /// Gram-Schmidt, twice over, since one direction may be far stronger than the next.
@@ -109,7 +73,8 @@ fn orthonormalise<S: Simd>(simd: S, directions: &mut [f32], len: usize) {
         let (before, own) = directions[..first + len].split_at_mut(first);
         let whole = dot(simd, own, own);
         for other in before.chunks(len).chain(before.chunks(len)) {
-            add_multiple(own, -dot(simd, own, other), other);
+            let overlap = dot(simd, own, other);
+            own.iter_mut().zip(other).for_each(|(own, other)| *own -= overlap * other);
         }
         let left = dot(simd, own, own);
         let scale = if left > whole * LEAST_LEFT { 1.0 / left.sqrt() } else { 0.0 };
