@@ -26,8 +26,7 @@ fn main() {
     let asked: Vec<String> = std::env::args().skip(1).collect();
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let chunks = [(); 16].map(|()| Chunk::from_values((0..CHUNK_LEN).map(|_| rng.random_range(-1.0..1.0)).collect()));
-    let pieces: [(_, fn(&[Chunk])); 5] =
-        [("encode", encode), ("sum", sum), ("mean", mean), ("muon", muon), ("step", step)];
+    let pieces = [("encode", encode as fn(&[Chunk])), ("sum", sum), ("mean", mean), ("muon", muon), ("step", step)];
     println!("| work | median, s | least, s |\n| --- | --- | --- |");
     for (name, piece) in pieces {
         if asked.is_empty() || asked.iter().any(|it| it == name) {

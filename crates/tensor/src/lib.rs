@@ -21,6 +21,7 @@ mod plane;
 mod rows;
 mod rule;
 mod schedule;
+mod scratch;
 mod state;
 mod step;
 mod sum;

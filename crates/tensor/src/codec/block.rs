@@ -1,7 +1,7 @@
 //! The block: the values that share a scale and a rotation, and so share their noise.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x8, i32x8, mask32x8};
+use fearless_simd::{f32x8, i32x8, i32x16, mask32x8};
 
 pub(super) const BLOCK_LEN: usize = 256;
 
@@ -34,6 +34,12 @@ impl<S: Simd> BitPlane<S> {
     pub fn push(&mut self, bits: mask32x8<S>) {
         let shifted = self.0 + self.0;
         self.0 = shifted | bits.select(i32x8::splat(shifted.simd, 1), i32x8::splat(shifted.simd, 0));
+    }
+
+    /// For two rows at a time: their bits are the highest, and a shift by two brings the next.
+    #[inline(always)]
+    pub fn by_sixteen(self) -> i32x16<S> {
+        self.0.combine(self.0 + self.0)
     }
 
     /// Takes the next row's bits.

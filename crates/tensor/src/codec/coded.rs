@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use fearless_simd::dispatch;
 
-use super::block::BLOCK_LEN;
+use super::block::{BLOCK_LEN, Block};
 use super::factors::{self, LowRank};
 use super::format::{Format, Stage};
 use super::gains;
@@ -74,23 +74,24 @@ impl Coded {
     }
 
     fn pack(total: Total, format: Format, fit: Fit, row_starts: &[u32], seed: u64) -> Self {
-        let (value_count, mut rest) = (total.value_count, Vec::new());
-        let (mut total, mut bytes) = (total, vec![0; format.bytes(value_count)]);
+        let value_count = total.value_count;
+        let mut bytes = vec![0; format.bytes(value_count)];
         let (blocks, section) = bytes.split_at_mut(format.of_blocks().bytes(value_count));
-        if !section.is_empty() {
-            rest.resize(value_count, 0.0);
-            dispatch!(level(), simd => total.write(simd, &mut rest));
-            factors::take_out(&mut rest, row_starts, seed, section);
-            total = Total::new([Term::Plain(&rest)], value_count, None);
-        }
         let mut packer = Packer::new(format.of_blocks(), fit, value_count, seed, blocks);
         let mut gains = gains::Writer::new(format, row_starts);
-        dispatch!(level(), simd => while let Some((first_block, blocks)) = total.next_blocks(simd) {
-            for (index, block) in (first_block..).zip(blocks) {
+        let mut write = |first_block: usize, blocks: &mut [Block]| {
+            dispatch!(level(), simd => for (index, block) in (first_block..).zip(blocks) {
                 gains.level(simd, index, block, BLOCK_LEN.min(value_count - index * BLOCK_LEN));
                 packer.write_block(simd, index, block);
-            }
-        });
+            })
+        };
+        if section.is_empty() {
+            total.for_each_tile(write);
+        } else {
+            let mut rest = total.into_blocks();
+            factors::take_out(&mut rest.as_flattened_mut()[..value_count], row_starts, seed, section);
+            write(0, &mut rest);
+        }
         bytes.reserve_exact(gains.bytes.len());
         bytes.extend(gains.bytes);
         Self::packed(format, value_count, bytes)
@@ -181,9 +182,12 @@ impl Coded {
     /// # Panics
     /// If there are no parts or their lengths differ.
     pub fn total(parts: &[Self], divide_by: Option<f32>) -> Chunk {
-        let mut values = vec![0.0; Self::common_len(parts)];
-        let mut total = Total::new(parts.iter().map(Self::term), values.len(), divide_by);
-        dispatch!(level(), simd => total.write(simd, &mut values));
+        let len = Self::common_len(parts);
+        let mut values = Vec::with_capacity(len);
+        Total::new(parts.iter().map(Self::term), len, divide_by).for_each_tile(|_, blocks| {
+            let tile = blocks.as_flattened();
+            values.extend_from_slice(&tile[..tile.len().min(len - values.len())]);
+        });
         Chunk::from_values(values)
     }
 

@@ -5,7 +5,7 @@
 //! The codes are bit planes: the signs, then the bits of the level's number from the highest down.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x8, i32x8, mask32x8};
+use fearless_simd::{f32x8, f32x16, i32x8, i32x16, mask32x16};
 
 use super::block::{self, BLOCK_LEN, BitPlane, Block, rows};
 use super::format::Bits;
@@ -43,13 +43,13 @@ fn write_levels<S: Simd, const BITS: usize>(simd: S, block: &mut Block, deviatio
         let mut code = [row.simd_lt(0.0); BITS];
         // A binary search among the borders, which lie halfway between the levels.
         for known in 1..BITS {
-            let border = pick(simd, &code[1..known], |high_bits| {
+            let border: f32x8<S> = pick(simd, &code[1..known], |high_bits| {
                 let above = (2 * high_bits + 1) << (BITS - 1 - known);
                 (levels[above - 1] + levels[above]) / 2.0 * deviation
             });
             code[known] = row.abs().simd_gt(border);
         }
-        overlap += row.abs() * pick(simd, &code[1..], |number| levels[number]);
+        overlap += row.abs() * pick::<S, f32x8<S>>(simd, &code[1..], |number| levels[number]);
         for (plane, bits) in planes.iter_mut().zip(code) {
             plane.push(bits);
         }
@@ -73,25 +73,29 @@ pub(super) fn add<S: Simd>(simd: S, bits: Bits, scale: Scale, codes: &[u8], tota
 
 #[inline(always)]
 fn add_levels<S: Simd, const BITS: usize>(simd: S, scale: f32, codes: &[u8], total: &mut Block) {
-    let mut planes = [BitPlane::read(simd, codes); BITS];
+    let mut planes = [i32x16::splat(simd, 0); BITS];
     for (index, plane) in planes.iter_mut().enumerate() {
-        *plane = BitPlane::read(simd, &codes[index * BitPlane::<S>::BYTES..]);
+        *plane = BitPlane::read(simd, &codes[index * BitPlane::<S>::BYTES..]).by_sixteen();
     }
-    for row in rows(total) {
-        let mut code = [mask32x8::splat(simd, false); BITS];
+    for rows in total.as_chunks_mut::<16>().0 {
+        let mut code = [mask32x16::splat(simd, false); BITS];
         for index in 1..BITS {
-            code[index] = planes[index].pop();
+            code[index] = planes[index].simd_lt(0);
         }
-        let magnitudes = pick(simd, &code[1..], |number| levels(BITS)[number] * scale);
-        (f32x8::from_slice(simd, row) + planes[0].negate(magnitudes)).store_slice(row);
+        let magnitudes: f32x16<S> = pick(simd, &code[1..], |number| levels(BITS)[number] * scale);
+        let values = (magnitudes.bitcast::<i32x16<S>>() ^ planes[0] & i32::MIN).bitcast::<f32x16<S>>();
+        (f32x16::from_slice(simd, rows) + values).store_slice(rows);
+        for plane in &mut planes {
+            *plane <<= 2;
+        }
     }
 }
 
 /// In each lane, `table(number)` for the number that up to three `bits` spell, the highest first.
 #[inline(always)]
-fn pick<S: Simd>(simd: S, bits: &[mask32x8<S>], table: impl Fn(usize) -> f32) -> f32x8<S> {
+fn pick<S: Simd, V: SimdBase<S, Element = f32>>(simd: S, bits: &[V::Mask], table: impl Fn(usize) -> f32) -> V {
     macro_rules! pick {
-        ($number:expr;) => { f32x8::splat(simd, table($number)) };
+        ($number:expr;) => { V::splat(simd, table($number)) };
         ($number:expr; $high:ident $($lower:ident)*) => {
             $high.select(pick!(2 * $number + 1; $($lower)*), pick!(2 * $number; $($lower)*))
         };

@@ -78,7 +78,7 @@ mod tests {
             let plain = draw(peer, index) as i16 as f32 + 0.5;
             match (index / 256 + peer) % 97 {
                 0 if index.is_multiple_of(9) => 0.0,
-                20..24 if index / 200 % 2 == 0 => plain / 64.0,
+                20..24 if (index / 200).is_multiple_of(2) => plain / 64.0,
                 40 => 0.0,
                 60 => plain * 1e28,
                 80 => plain * 1e-42,

@@ -1,13 +1,39 @@
 //! Numbers that look random and follow from a seed. They are part of the formats, so no library may change them.
 
+use std::ops::{BitXor, Shr};
+
+use fearless_simd::prelude::*;
+
 use super::block::Block;
+
+const STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The `index`th number of the SplitMix64 sequence that starts from `seed`.
 #[inline(always)]
 pub(super) fn draw(seed: u64, index: u64) -> u64 {
-    let mut bits = seed.wrapping_add(index.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ bits >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed(place(seed, index), u64::wrapping_mul)
+}
+
+/// A vector of them, from the `first` on.
+#[inline(always)]
+pub(super) fn draws<S: Simd, V: SimdInt<S, Element = u64>>(simd: S, seed: u64, first: u64) -> V {
+    let places = V::from_fn(simd, |lane| place(0, first + lane as u64)) + seed;
+    mixed(
+        places,
+        #[inline(always)]
+        |bits, factor| bits * factor,
+    )
+}
+
+#[inline(always)]
+fn place(seed: u64, index: u64) -> u64 {
+    seed.wrapping_add(index.wrapping_add(1).wrapping_mul(STRIDE))
+}
+
+#[inline(always)]
+fn mixed<T: Copy + BitXor<Output = T> + Shr<u32, Output = T>>(bits: T, times: impl Fn(T, u64) -> T) -> T {
+    let bits = times(bits ^ bits >> 30, 0xbf58_476d_1ce4_e5b9);
+    let bits = times(bits ^ bits >> 27, 0x94d0_49bb_1331_11eb);
     bits ^ bits >> 31
 }
 

@@ -27,7 +27,7 @@ macro_rules! with_count {
     };
 }
 
-const fn pick_bits(n: usize) -> usize {
+pub(super) const fn pick_bits(n: usize) -> usize {
     n.ilog2() as usize + 1
 }
 
@@ -93,6 +93,21 @@ fn add_picks<const N: usize>(scale: f32, codes: &[u8], index: usize, total: &mut
             total[(pick >> 1) as usize % N * columns + first + lane] += f32::from_bits(scale.to_bits() | pick << 31);
         }
     }
+}
+
+/// The picks of block `index`, from the first word's lowest bit on, and then any bits.
+#[inline(always)]
+pub(super) fn words(among: Among, codes: &[u8], index: usize) -> [i16; 16] {
+    let at = index * block_bits(among.count());
+    let bytes = codes[at / 8..].first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 32];
+        padded[..codes.len() - at / 8].copy_from_slice(&codes[at / 8..]);
+        padded
+    });
+    // A block that begins inside a byte has only 28 bits.
+    let mut longs: [u64; 4] = bytemuck::cast(bytes);
+    longs[0] = (u64::from_le(longs[0]) >> (at % 8)).to_le();
+    bytemuck::cast::<_, [i16; 16]>(longs).map(i16::from_le)
 }
 
 /// `<q, q>`, which is the same for all blocks.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use fearless_simd::Simd;
 
 use super::block::{self, BLOCK_LEN, Block};
-use super::format::{Format, SEED_BYTES};
+use super::format::{Among, Format, SEED_BYTES};
 use super::noise::{block_seed, draw};
 use super::rotation::{GAIN, rotate};
 use super::scale::Scale;
@@ -71,10 +71,21 @@ impl<'a> Packed<'a> {
         self.format.rotates().then_some(self.seed)
     }
 
+    /// The `n`, the picks and the seed, if its blocks are "1 of n".
+    pub fn picks(&self) -> Option<(Among, &'a [u8], u64)> {
+        if let Format::OneOf(among) = self.format { Some((among, self.codes, self.seed)) } else { None }
+    }
+
+    /// Not for `bf16`.
+    #[inline(always)]
+    pub fn scale(&self, index: usize) -> Scale {
+        Scale(u16::from_le_bytes(self.scales[index]))
+    }
+
     /// Whether a block that has a scale is all zeros.
     #[inline(always)]
     pub fn is_zero(&self, index: usize) -> bool {
-        Scale(u16::from_le_bytes(self.scales[index])) == Scale::ZERO
+        self.scale(index) == Scale::ZERO
     }
 
     /// That of its blocks.
@@ -137,7 +148,7 @@ impl<'a> Packed<'a> {
     #[inline(always)]
     pub fn add_block<S: Simd>(&self, simd: S, index: usize, total: &mut Block) {
         let codes = || &self.codes[place(self.format, index)];
-        let scale = || Scale(u16::from_le_bytes(self.scales[index]));
+        let scale = || self.scale(index);
         match self.format {
             Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
             Format::Bf16 => bf16::add(codes(), total),

@@ -1,30 +1,25 @@
 //! Adding up chunks of any formats. Decoding is the sum of one term, and so is what a contribution encodes.
 
-use fearless_simd::Simd;
+use fearless_simd::{Simd, dispatch};
 
 use super::block::{BLOCK_LEN, Block};
 use super::factors::LowRank;
+use super::level::level;
 use super::noise::block_seed;
 use super::packed::Packed;
-use super::rotation::rotate_back;
+use super::rotation::{Integers, MAX_BLOCKS, rotate_back};
+use crate::scratch::Scratch;
 
 /// Blocks added up at a time: few enough to stay in the fastest cache, and enough for the CPU to read each term ahead.
-const TILE_BLOCKS: usize = 16;
+const TILE_BLOCKS: usize = MAX_BLOCKS;
+/// The same for the second cache. Factors are added to so many, since each tile needs all of every right factor.
+const LARGE_TILE_BLOCKS: usize = 256;
+/// If one of so many blocks has gains, a batch's zeros are positive in all of them. Stored steps depend on that.
+const SPAN_BLOCKS: usize = 16;
 
-/// Aligned, so that no vector straddles two cache lines.
+/// So that no vector straddles two cache lines.
 #[repr(align(64))]
-struct Tile([Block; TILE_BLOCKS]);
-
-impl Tile {
-    #[inline(always)]
-    fn zeros() -> Self {
-        Self([[0.0; BLOCK_LEN]; TILE_BLOCKS])
-    }
-}
-
-/// Aligned likewise, for one block.
-#[repr(align(64))]
-struct Aligned(Block);
+struct Aligned<T>(T);
 
 /// One of the things that are added up.
 #[derive(Clone, Copy)]
@@ -39,15 +34,13 @@ struct Batch<'a> {
     terms: Vec<Term<'a>>,
 }
 
-/// A sum that is worked out a tile at a time, as it is read.
+/// A sum that is worked out a tile at a time.
 pub(super) struct Total<'a> {
     /// In the order of their first terms.
     batches: Vec<Batch<'a>>,
     low_ranks: Vec<LowRank<'a>>,
     divisor: Option<f32>,
     pub value_count: usize,
-    next_block: usize,
-    tile: Tile,
 }
 
 impl<'a> Total<'a> {
@@ -67,55 +60,104 @@ impl<'a> Total<'a> {
                 None => batches.push(Batch { rotation_seed, terms: vec![term] }),
             }
         }
-        Self { batches, low_ranks, divisor: divide_by, value_count, next_block: 0, tile: Tile::zeros() }
+        Self { batches, low_ranks, divisor: divide_by, value_count }
     }
 
-    /// The next few blocks, the last of all padded with zeros, and the index of the first.
-    #[inline(always)]
-    pub fn next_blocks<S: Simd>(&mut self, simd: S) -> Option<(usize, &mut [Block])> {
-        let first_block = self.next_block;
-        let len = self.value_count.saturating_sub(first_block * BLOCK_LEN).min(TILE_BLOCKS * BLOCK_LEN);
-        if len == 0 {
-            return None;
+    /// Gives `take` the index of the first of a few blocks, and those blocks. The last of all is padded with zeros.
+    pub fn for_each_tile(mut self, mut take: impl FnMut(usize, &mut [Block])) {
+        let count = self.value_count.div_ceil(BLOCK_LEN);
+        let mut tile = Scratch::new(self.tile_blocks().min(count));
+        for first_block in (0..count).step_by(self.tile_blocks()) {
+            let blocks = &mut tile[..self.tile_blocks().min(count - first_block)];
+            self.write(first_block, blocks);
+            take(first_block, blocks);
         }
-        self.next_block += TILE_BLOCKS;
-        let blocks = &mut self.tile.0[..len.div_ceil(BLOCK_LEN)];
-        self.batches[0].write(simd, first_block, blocks);
-        let mut other = None;
-        for batch in &mut self.batches[1..] {
-            let other = other.get_or_insert_with(Tile::zeros);
-            batch.write(simd, first_block, &mut other.0[..blocks.len()]);
-            add(other.0.as_flattened(), blocks);
+    }
+
+    /// All its blocks at once.
+    pub fn into_blocks(mut self) -> Scratch<Block> {
+        let (mut blocks, step) = (Scratch::new(self.value_count.div_ceil(BLOCK_LEN)), self.tile_blocks());
+        for (first_block, tile) in (0..).step_by(step).zip(blocks.chunks_mut(step)) {
+            self.write(first_block, tile);
+        }
+        blocks
+    }
+
+    fn tile_blocks(&self) -> usize {
+        if self.low_ranks.is_empty() { TILE_BLOCKS } else { LARGE_TILE_BLOCKS }
+    }
+
+    fn write(&mut self, first_block: usize, blocks: &mut [Block]) {
+        for (first_block, tile) in (first_block..).step_by(TILE_BLOCKS).zip(blocks.chunks_mut(TILE_BLOCKS)) {
+            // Adding to this changes nothing, not even the sign of a zero.
+            dispatch!(level(), _simd => tile.as_flattened_mut().fill(-0.0));
+            for batch in &mut self.batches {
+                match &mut batch.terms[..] {
+                    [Term::Packed(packed)] if batch.rotation_seed.is_some() => add_lone(packed, first_block, tile),
+                    [Term::Plain(values)] => dispatch!(level(), _simd => {
+                        let pairs = tile.as_flattened_mut().iter_mut().zip(&values[first_block * BLOCK_LEN..]);
+                        pairs.for_each(|(total, value)| *total += 0.0 + value);
+                    }),
+                    _ => batch.add(first_block, tile),
+                }
+            }
         }
         for low_rank in &mut self.low_ranks {
-            low_rank.add_blocks(simd, first_block, blocks);
+            low_rank.add_blocks(first_block, blocks);
         }
+        let len = (self.value_count - first_block * BLOCK_LEN).min(blocks.len() * BLOCK_LEN);
         let (values, padding) = blocks.as_flattened_mut().split_at_mut(len);
         if let Some(divisor) = self.divisor {
-            values.iter_mut().for_each(|value| *value /= divisor);
+            dispatch!(level(), _simd => values.iter_mut().for_each(|value| *value /= divisor));
         }
         padding.fill(0.0);
-        Some((first_block, blocks))
-    }
-
-    #[inline(always)]
-    pub fn write<S: Simd>(&mut self, simd: S, values: &mut [f32]) {
-        while let Some((first_block, blocks)) = self.next_blocks(simd) {
-            let rest = &mut values[first_block * BLOCK_LEN..];
-            let len = rest.len().min(blocks.len() * BLOCK_LEN);
-            rest[..len].copy_from_slice(&blocks.as_flattened()[..len]);
-        }
     }
 }
 
+/// Adds a term that has a rotation of its own.
+fn add_lone(packed: &mut Packed, first_block: usize, blocks: &mut [Block]) {
+    let integers = packed.picks().map(|picks| Integers::new(picks, first_block, blocks.len()));
+    dispatch!(level(), simd => for (first, span) in (first_block..).step_by(SPAN_BLOCKS).zip(blocks.chunks_mut(SPAN_BLOCKS)) {
+        let zero = if (first..first + span.len()).any(|index| { packed.gains }.take(index).is_some()) { 0.0 } else { -0.0 };
+        for (index, block) in (first..).zip(span) {
+            let (at, scale, seed) = (index - first_block, packed.scale(index).value(), block_seed(packed.seed, index));
+            let integers = integers.as_ref().filter(|integers| integers.is_exact(at, scale));
+            let gains = packed.gains.take(index);
+            if let (Some(integers), None) = (integers, &gains) {
+                integers.add(simd, at, (scale, seed), zero, block);
+                continue;
+            }
+            let Aligned(own) = &mut Aligned([0.0; BLOCK_LEN]);
+            if let Some(integers) = integers {
+                integers.add(simd, at, (scale, seed), zero, own);
+            } else {
+                packed.add_block(simd, index, own);
+                rotate_back(simd, own, seed);
+            }
+            if let Some(gains) = gains {
+                gains.apply(simd, own);
+            }
+            block.iter_mut().zip(own).for_each(|(total, own)| *total += *own + zero);
+        }
+    });
+}
+
 impl Batch<'_> {
+    fn add(&mut self, first_block: usize, blocks: &mut [Block]) {
+        dispatch!(level(), simd => for (first, span) in (first_block..).step_by(SPAN_BLOCKS).zip(blocks.chunks_mut(SPAN_BLOCKS)) {
+            let Aligned(own) = &mut Aligned([[0.0; BLOCK_LEN]; SPAN_BLOCKS]);
+            self.write(simd, first, &mut own[..span.len()]);
+            add(own.as_flattened(), span);
+        });
+    }
+
+    /// `blocks` are a span of zeros.
     #[inline(always)]
     fn write<S: Simd>(&mut self, simd: S, first_block: usize, blocks: &mut [Block]) {
-        blocks.as_flattened_mut().fill(0.0);
         // Gains apply after the rotation is undone, so blocks that have them are decoded one by one and added here.
-        let mut with_gains: Option<Box<Tile>> = None;
+        let mut with_gains: Option<Vec<Block>> = None;
         // Which blocks have had anything else added.
-        let mut is_rotated = [false; TILE_BLOCKS];
+        let mut is_rotated = [false; SPAN_BLOCKS];
         for term in &mut self.terms {
             match term {
                 Term::Plain(values) => add(&values[first_block * BLOCK_LEN..], blocks),
@@ -133,8 +175,8 @@ impl Batch<'_> {
                             rotate_back(simd, own, block_seed(seed, index));
                         }
                         gains.apply(simd, own);
-                        let tile = with_gains.get_or_insert_with(|| Box::new(Tile::zeros()));
-                        add(own, &mut tile.0[at..=at]);
+                        let tile = with_gains.get_or_insert_with(|| vec![[0.0; BLOCK_LEN]; SPAN_BLOCKS]);
+                        add(own, &mut tile[at..=at]);
                     }
                 }
             }
@@ -147,7 +189,7 @@ impl Batch<'_> {
             }
         }
         if let Some(tile) = with_gains {
-            add(tile.0.as_flattened(), blocks);
+            add(tile.as_flattened(), blocks);
         }
     }
 }

@@ -24,12 +24,14 @@ use std::ops::Range;
 
 use fearless_simd::{Simd, dispatch};
 
+use self::products::Directions;
 use super::block::{BLOCK_LEN, Block};
 use super::coded::Coded;
 use super::format::{Bits, Format};
 use super::level::level;
 use super::noise::draw;
 use super::packed::Packed;
+use crate::scratch::Scratch;
 use crate::{Chunk, chunk};
 
 const FORMAT: Format = Format::Rot(Bits::Four);
@@ -52,7 +54,7 @@ struct Shape {
 struct Factors {
     shape: Shape,
     left: Vec<f32>,
-    right: Chunk,
+    right: Directions,
 }
 
 /// The low-rank part of a chunk, which is read from the first block to the last.
@@ -145,17 +147,20 @@ impl Factors {
             return None;
         }
         let [pairs, left, right] = shape.part_bytes().map(|len| bytes.split_off(..len));
-        let mut left = decoded(left?, shape.rank * height).values().to_vec();
+        let mut left = decoded(left?, shape.rank * height).into_values();
         for direction in left.chunks_mut(height) {
             direction.iter_mut().zip(units(largest, pairs?)).for_each(|(value, unit)| *value *= unit);
         }
-        Some(Self { shape, left, right: decoded(right?, shape.rank * width) })
+        Some(Self { shape, left, right: Directions::from_values(decoded(right?, shape.rank * width).values(), width) })
     }
 
     /// No value of the product is larger.
     fn peak(&self) -> f32 {
-        let directions = self.left.chunks(self.shape.height).zip(self.right.values().chunks(self.shape.width));
-        let peak: f32 = directions.map(|(left, right)| chunk::peak(left) * chunk::peak(right)).sum();
+        let directions = self.left.chunks(self.shape.height).zip(self.right.iter());
+        let mut peak = 0.0;
+        dispatch!(level(), _simd => for (left, right) in directions {
+            peak += chunk::peak(left) * chunk::peak(right);
+        });
         // A thousandth more covers rounding.
         if peak.is_nan() { f32::INFINITY } else { peak * 1.001 }
     }
@@ -164,13 +169,12 @@ impl Factors {
     #[inline(always)]
     fn add_from<S: Simd>(&self, simd: S, mut at: usize, mut total: &mut [f32]) {
         let Shape { height, width, rank, .. } = self.shape;
-        let right = self.right.values();
         while !total.is_empty() {
             let (row, column) = (at / width, at % width);
             let columns = total.len().min(width - column);
             let len = if columns == width { total.len() / width * width } else { columns };
             let (rows, later) = total.split_at_mut(len);
-            let terms = (0..rank).map(|at| (&self.left[at * height + row..], &right[at * width + column..]));
+            let terms = (0..rank).map(|at| (&self.left[at * height + row..], &self.right.get(at)[column..]));
             products::add_outer(simd, rows, columns, terms);
             (at, total) = (at + len, later);
         }
@@ -179,11 +183,11 @@ impl Factors {
     /// Zeros stay zero, and nothing else becomes zero.
     #[inline(always)]
     fn subtract_from<S: Simd>(&self, simd: S, matrix: &mut [f32]) {
-        let mut product = vec![0.0; 4 * self.shape.width];
+        let mut product = Scratch::<f32>::new(4 * self.shape.width);
         for (at, values) in (0..).step_by(product.len()).zip(matrix.chunks_mut(product.len())) {
             product.fill(0.0);
             self.add_from(simd, at, &mut product[..values.len()]);
-            for (value, &low) in values.iter_mut().zip(&product) {
+            for (value, &low) in values.iter_mut().zip(product.iter()) {
                 let rest = if *value == low { low * f32::EPSILON } else { *value - low };
                 *value = if *value == 0.0 { 0.0 } else { rest };
             }
@@ -207,29 +211,32 @@ impl<'a> LowRank<'a> {
         self.entries.iter().map(Factors::peak).fold(0.0, f32::max)
     }
 
-    /// Adds its part of some blocks. Those that have no zeros are taken together, since their rows share the right factor.
-    #[inline(always)]
-    pub fn add_blocks<S: Simd>(&mut self, simd: S, first_block: usize, blocks: &mut [Block]) {
+    /// Adds its part of some blocks, which are taken together since their rows share the right factor.
+    pub fn add_blocks(&mut self, first_block: usize, blocks: &mut [Block]) {
         while self.entries.front().is_some_and(|entry| entry.shape.span().end <= first_block * BLOCK_LEN) {
             self.entries.pop_front();
         }
-        let mut done = 0;
-        for at in 0..blocks.len() {
+        // A block with zeros takes the product by itself, and then gets its total back.
+        let (mut with_zeros, mut totals) = (Vec::new(), Scratch::<Block>::new(blocks.len()));
+        for (at, block) in blocks.iter_mut().enumerate() {
             let entry = self.rest.gains.take(first_block + at);
             if entry.is_some() || self.rest.is_zero(first_block + at) {
-                self.add_product(first_block + done, blocks[done..at].as_flattened_mut());
-                done = at + 1;
-            }
-            if let Some(entry) = entry {
-                let (mut own, mut gains) = ([0.0; BLOCK_LEN], [1.0; BLOCK_LEN]);
-                self.add_product(first_block + at, &mut own);
-                entry.apply(simd, &mut gains);
-                for ((total, value), gain) in blocks[at].iter_mut().zip(own).zip(gains) {
-                    *total += if gain == 0.0 { 0.0 } else { value };
-                }
+                totals[with_zeros.len()] = std::mem::replace(block, [0.0; BLOCK_LEN]);
+                with_zeros.push((at, entry));
             }
         }
-        self.add_product(first_block + done, blocks[done..].as_flattened_mut());
+        self.add_product(first_block, blocks.as_flattened_mut());
+        dispatch!(level(), simd => for ((at, entry), total) in with_zeros.into_iter().zip(totals.iter()) {
+            let Some(entry) = entry else {
+                blocks[at] = *total;
+                continue;
+            };
+            let mut gains = [1.0; BLOCK_LEN];
+            entry.apply(simd, &mut gains);
+            for ((own, total), gain) in blocks[at].iter_mut().zip(total).zip(&gains) {
+                *own = total + if *gain == 0.0 { 0.0 } else { *own };
+            }
+        });
     }
 
     fn add_product(&self, first_block: usize, total: &mut [f32]) {

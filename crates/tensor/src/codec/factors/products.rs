@@ -4,20 +4,49 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x8, f32x16};
 
 use crate::codec::block::add_lanes;
+use crate::scratch::{self, Scratch};
 
 /// Rows of a result that share each load of a term.
 const ROWS_AT_ONCE: usize = 4;
 /// A dot product has a running sum for each place in so many values.
 const STRIP: usize = 64;
 
+/// A right factor's directions. Each begins at a cache line, and in another cache set than its neighbours.
+pub(super) struct Directions {
+    values: Scratch<f32>,
+    width: usize,
+    stride: usize,
+}
+
+impl Directions {
+    pub fn from_values(values: &[f32], width: usize) -> Self {
+        let stride = scratch::stride(width);
+        let mut spaced = Scratch::new(values.len() / width * stride);
+        for (place, direction) in spaced.chunks_mut(stride).zip(values.chunks(width)) {
+            place[..width].copy_from_slice(direction);
+        }
+        Self { values: spaced, width, stride }
+    }
+
+    #[inline(always)]
+    pub fn get(&self, at: usize) -> &[f32] {
+        &self.values[at * self.stride..][..self.width]
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = &[f32]> {
+        self.values.chunks(self.stride).map(|direction| &direction[..self.width])
+    }
+}
+
 /// Calls a function with a count of rows as its first constant.
 macro_rules! with_rows {
-    ($count:expr, $function:ident $arguments:tt) => {
+    ($count:expr, $function:ident $(::<$other:literal>)? ($($argument:expr),*)) => {
         match $count {
-            1 => $function::<1, _> $arguments,
-            2 => $function::<2, _> $arguments,
-            3 => $function::<3, _> $arguments,
-            _ => $function::<ROWS_AT_ONCE, _> $arguments,
+            1 => $function::<1, $($other,)? _>($($argument),*),
+            2 => $function::<2, $($other,)? _>($($argument),*),
+            3 => $function::<3, $($other,)? _>($($argument),*),
+            _ => $function::<ROWS_AT_ONCE, $($other,)? _>($($argument),*),
         }
     };
 }
@@ -32,18 +61,20 @@ pub(super) fn add_outer<'a, S: Simd>(
 ) {
     for (index, rows) in total.chunks_mut(ROWS_AT_ONCE * width).enumerate() {
         let terms = terms.clone().map(|(factors, values)| (&factors[index * ROWS_AT_ONCE..], &values[..width]));
-        with_rows!(rows.len() / width, add_to_rows(simd, rows, terms));
+        match S::f32s::LEN {
+            16 => with_rows!(rows.len() / width, add_to_rows::<4>(simd, rows, terms)),
+            _ => with_rows!(rows.len() / width, add_to_rows::<2>(simd, rows, terms)),
+        }
     }
 }
 
 #[inline(always)]
-fn add_to_rows<'a, const ROWS: usize, S: Simd>(
+fn add_to_rows<'a, const ROWS: usize, const VECTORS: usize, S: Simd>(
     simd: S,
     rows: &mut [f32],
     mut terms: impl Iterator<Item = (&'a [f32], &'a [f32])>,
 ) {
     const TERMS_AT_ONCE: usize = 16;
-    const VECTORS: usize = 2;
     let (width, lanes) = (rows.len() / ROWS, size_of::<S::f32s>() / size_of::<f32>());
     let whole = width - width % (VECTORS * lanes);
     loop {
@@ -74,11 +105,9 @@ fn add_to_rows<'a, const ROWS: usize, S: Simd>(
                 }
             }
         }
-        for column in whole..width {
-            for (factors, values) in &held[..count] {
-                for (row, factor) in factors.iter().enumerate() {
-                    rows[row * width + column] += factor * values[column];
-                }
+        for (factors, values) in &held[..if whole < width { count } else { 0 }] {
+            for (row, factor) in rows.chunks_mut(width).zip(factors) {
+                row[whole..].iter_mut().zip(&values[whole..]).for_each(|(total, value)| *total += value * factor);
             }
         }
     }

@@ -3,15 +3,17 @@
 //! One round is not enough. It turns a block with two spikes into four distinct values, of which one bit keeps only
 //! the larger spike, whatever the signs. Two rounds still leave such a block a bias of 1%. See journal/codecs.md.
 
+mod integers;
 mod wide;
 
 use std::ops::{Add, Sub};
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x8, u8x32};
+use fearless_simd::{f32x8, u8x32, u64x4};
 
+pub(super) use self::integers::{Integers, MAX_BLOCKS};
 use super::block::{BLOCK_LEN, BitPlane, Block, LANES, rows};
-use super::noise::draw;
+use super::noise::draws;
 
 const ROWS: usize = BLOCK_LEN / LANES;
 
@@ -48,8 +50,8 @@ pub(super) fn rotate_back<S: Simd>(simd: S, block: &mut Block, block_seed: u64) 
 
 #[inline(always)]
 fn signs<S: Simd>(simd: S, block_seed: u64, round: u64) -> BitPlane<S> {
-    let bytes = [0, 1, 2, 3].map(|index| draw(block_seed, 4 * round + index).to_le_bytes());
-    BitPlane::read(simd, bytes.as_flattened())
+    let words = draws::<S, u64x4<S>>(simd, block_seed, 4 * round).to_array().map(u64::to_le);
+    BitPlane::read(simd, bytemuck::bytes_of(&words))
 }
 
 #[inline(always)]
