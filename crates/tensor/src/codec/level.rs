@@ -3,7 +3,7 @@
 use fearless_simd::Level;
 
 /// The best that this CPU has.
-pub(super) fn level() -> Level {
+pub(crate) fn level() -> Level {
     #[cfg(test)]
     if let Some(level) = tests::FORCED.get() {
         return level;
@@ -12,7 +12,7 @@ pub(super) fn level() -> Level {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::cell::Cell;
 
     use fearless_simd::Level;
@@ -23,7 +23,7 @@ mod tests {
     thread_local!(pub static FORCED: Cell<Option<Level>> = const { Cell::new(None) });
 
     /// Every set of instructions that this CPU can run.
-    fn levels() -> Vec<Level> {
+    pub fn levels() -> Vec<Level> {
         #[cfg(target_arch = "x86_64")]
         let between = [Level::new().as_sse4_2().map(Level::Sse4_2), Level::new().as_avx2().map(Level::Avx2)];
         #[cfg(not(target_arch = "x86_64"))]

@@ -15,7 +15,7 @@ mod fitted;
 mod format;
 mod gains;
 mod int8;
-mod level;
+pub(crate) mod level;
 mod noise;
 mod one_of;
 mod packed;

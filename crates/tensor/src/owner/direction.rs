@@ -3,7 +3,7 @@
 use super::shard::{Piece, Rows, Rule};
 use super::{flushed, newton_schulz};
 use crate::rule::Adam;
-use crate::{Muon, OwnersAdam};
+use crate::{Muon, OwnersAdam, with_widest_vectors};
 
 /// A larger gradient counts as this, so that its square is finite and no average is spoilt for good.
 const LARGEST_GRADIENT: f32 = 1e18;
@@ -38,13 +38,19 @@ impl Averages {
     /// Takes in the gradient in `values`, and leaves there what is to be subtracted from the weights. `size` is the
     /// root mean square of a full step, and `count` the number of this one among those of these averages.
     pub fn turn_into_step(&mut self, piece: &Piece, values: &mut [f32], size: f32, count: u64, threads: usize) {
-        values.iter_mut().for_each(|value| *value = value.clamp(-LARGEST_GRADIENT, LARGEST_GRADIENT));
-        match piece.rule {
-            Rule::Adam(adam) => self.adam(adam, values, size, count),
-            Rule::Muon(muon, rows) => self.muon(muon, rows, values, size, threads),
-        }
+        with_widest_vectors(
+            #[inline(always)]
+            || {
+                values.iter_mut().for_each(|value| *value = value.clamp(-LARGEST_GRADIENT, LARGEST_GRADIENT));
+                match piece.rule {
+                    Rule::Adam(adam) => self.adam(adam, values, size, count),
+                    Rule::Muon(muon, rows) => self.muon(muon, rows, values, size, threads),
+                }
+            },
+        );
     }
 
+    #[inline(always)]
     fn adam(&mut self, settings: OwnersAdam, values: &mut [f32], size: f32, count: u64) {
         let adam = Adam::new(settings.moments, 0.0, count);
         for ((value, mean), square) in values.iter_mut().zip(&mut self.means).zip(&mut self.squares) {
@@ -55,34 +61,39 @@ impl Averages {
         }
     }
 
+    #[inline(always)]
     fn muon(&mut self, muon: Muon, rows: Rows, values: &mut [f32], size: f32, threads: usize) {
         let (momentum, nesterov) = (muon.momentum as f32, muon.nesterov as f32);
-        let own = rows.skip..rows.skip + values.len();
-        // What other shards have of the first and last rows counts as zero.
-        let mut matrix = vec![0.0; rows.count * rows.width];
-        for ((entry, mean), gradient) in matrix[own.clone()].iter_mut().zip(&mut self.means).zip(&*values) {
-            *mean = flushed(momentum * *mean + (1.0 - momentum) * gradient);
-            *entry = nesterov * *mean + (1.0 - nesterov) * gradient;
+        for (value, mean) in values.iter_mut().zip(&mut self.means) {
+            *mean = flushed(momentum * *mean + (1.0 - momentum) * *value);
+            *value = nesterov * *mean + (1.0 - nesterov) * *value;
         }
-        let mut matrix = newton_schulz::orthogonalised(matrix, rows.width, muon.iterations, threads);
+        // What other shards have of the first and last rows counts as zero.
+        let (own, len) = (rows.skip..rows.skip + values.len(), rows.count * rows.width);
+        let mut padded =
+            (own.len() < len).then(|| [&vec![0.0; own.start], &*values, &vec![0.0; len - own.end]].concat());
+        let matrix = padded.as_deref_mut().unwrap_or(&mut *values);
+        newton_schulz::orthogonalise(matrix, rows.width, muon.iterations, threads);
         matrix[..own.start].fill(0.0);
         matrix[own.end..].fill(0.0);
 
         // An orthogonal matrix has a root mean square of one over the root of its longer side.
-        let own_share = values.len() as f32 / matrix.len() as f32;
+        let own_share = own.len() as f32 / len as f32;
         let scale = size * (rows.count.max(rows.width) as f32 * own_share).sqrt();
         let inputs = |output: usize| match muon.transposed {
             true => rows.count,
             false => own.end.min((output + 1) * rows.width) - own.start.max(output * rows.width),
         };
-        let factors = self.output_factors(muon, &matrix, rows.width, inputs, scale);
+        let factors = self.output_factors(muon, matrix, rows.width, inputs, scale);
         for (at, row) in matrix.chunks_mut(rows.width).enumerate() {
             match muon.transposed {
                 true => row.iter_mut().zip(&factors).for_each(|(value, factor)| *value *= factor),
                 false => row.iter_mut().for_each(|value| *value *= factors[at]),
             }
         }
-        values.copy_from_slice(&matrix[own]);
+        if let Some(padded) = padded {
+            values.copy_from_slice(&padded[own]);
+        }
     }
 
     /// For each output, one over its running root mean square, all scaled to multiply the matrix's norm by `scale`.

@@ -4,7 +4,7 @@
 //! whose [peak](Coded::peak) is over its limit, and replicas clamp each value. An owner keeps within both by itself.
 
 use super::{Shard, StepOrder};
-use crate::{Chunk, Coded, Format, Hash, Model, ParameterGroup, StepError, Tensor};
+use crate::{Chunk, Coded, Format, Hash, Model, ParameterGroup, StepError, Tensor, with_widest_vectors};
 
 /// One value may be this many times the largest root mean square.
 const PEAK_OVER_RMS: f64 = 4.0;
@@ -66,15 +66,15 @@ impl Model {
         wanted: &mut [f32],
         order: &StepOrder,
     ) -> Result<Coded, StepError> {
-        let (first, len) = ((index - shard.chunks().start) as usize * self.chunk_len(), wanted.len());
-        let pieces = shard.pieces.iter().filter(|piece| piece.span.start < first + len && first < piece.span.end);
-        let moves = pieces.map(|piece| {
-            let most = largest_move(self.rate(order.number), piece.unit, piece.feedback().limit);
-            (piece.span.start.saturating_sub(first)..len.min(piece.span.end - first), most)
-        });
+        let moves = shard
+            .pieces_in(index, self.chunk_len())
+            .map(|(piece, span)| (span, largest_move(self.rate(order.number), piece.unit, piece.feedback().limit)));
         let clamped = |mut values: Vec<f32>| {
             for (span, most) in moves.clone() {
-                values[span].iter_mut().for_each(|value| *value = value.clamp(-most, most));
+                with_widest_vectors(
+                    #[inline(always)]
+                    || values[span].iter_mut().for_each(move |value| *value = value.clamp(-most, most)),
+                );
             }
             values
         };

@@ -8,15 +8,18 @@ mod defaults;
 mod direction;
 mod limit;
 mod newton_schulz;
+mod products;
 mod role;
 mod settings;
 mod shard;
+mod threads;
 
 use self::direction::Averages;
 pub use self::role::{Matrices, Role};
 pub use self::settings::{Feedback, Muon, OwnersAdam};
 pub use self::shard::Shard;
-use crate::{Chunk, Clip, Coded, Format, Model, StepError};
+use crate::scratch::Scratch;
+use crate::{Chunk, Clip, Coded, Format, Model, StepError, with_widest_vectors};
 
 /// What an owner keeps of one shard from step to step. If it is lost, the shard starts from zero.
 #[derive(Clone, Debug, PartialEq)]
@@ -26,7 +29,8 @@ pub struct ShardState {
     /// For each of the shard's pieces.
     averages: Vec<Averages>,
     /// What the next step begins with: the part of earlier steps that was not sent, less the last step's lookahead.
-    carried: Vec<f32>,
+    /// For each of the shard's chunks, as far as it is trained.
+    carried: Vec<Vec<f32>>,
 }
 
 impl ShardState {
@@ -73,40 +77,66 @@ impl Model {
             return Err(StepError::NumberZero);
         }
         let mean = crate::state::finite(shard.chunks(), mean)?;
-        let mut state = state.cloned().unwrap_or_else(|| ShardState {
-            steps: 0,
-            averages: shard.pieces.iter().map(Averages::zeros).collect(),
-            carried: vec![0.0; shard.trained_len()],
-        });
-        if !state.averages.iter().map(Averages::lens).eq(shard.pieces.iter().map(Averages::lens_for)) {
+        let mut averages =
+            state.map_or_else(|| shard.pieces.iter().map(Averages::zeros).collect(), |it| it.averages.clone());
+        if !averages.iter().map(Averages::lens).eq(shard.pieces.iter().map(Averages::lens_for)) {
             return Err(StepError::StateLayout);
         }
-        let mut values = Vec::with_capacity(mean.iter().map(Chunk::len).sum());
-        for (index, chunk) in shard.chunks().zip(mean) {
-            values.extend_from_slice(order.clip.apply(self, index, chunk).values());
+        let steps = 1 + state.map_or(0, ShardState::steps);
+        let mut values = Scratch::new(mean.iter().map(Chunk::len).sum());
+        for ((index, chunk), place) in shard.chunks().zip(mean).zip(values.chunks_mut(self.chunk_len())) {
+            place.copy_from_slice(order.clip.apply(self, index, chunk).values());
         }
-        state.steps += 1;
-        let mut wanted = values.clone();
-        for (piece, averages) in shard.pieces.iter().zip(&mut state.averages) {
-            let (plain, rate) = (&mut values[piece.span.clone()], self.rate(order.number) * piece.unit);
-            averages.turn_into_step(piece, plain, rate as f32, state.steps, order.threads);
-            let ahead = 1.0 + piece.feedback().lookahead as f32;
-            let span = piece.span.clone();
-            for ((wanted, carried), plain) in wanted[span.clone()].iter_mut().zip(&state.carried[span]).zip(plain) {
-                *wanted = carried + ahead * *plain;
-            }
+        for (piece, averages) in shard.pieces.iter().zip(&mut averages) {
+            let rate = self.rate(order.number) * piece.unit;
+            averages.turn_into_step(piece, &mut values[piece.span.clone()], rate as f32, steps, order.threads);
         }
-        // From here on `wanted` is what was not sent.
-        let send = |(index, wanted)| self.send_within_limit(shard, index, wanted, order);
-        let step = shard.chunks().zip(wanted.chunks_mut(self.chunk_len())).map(send).collect::<Result<_, _>>()?;
-        for piece in &shard.pieces {
-            let (keep, lookahead) = (piece.feedback().keep as f32, piece.feedback().lookahead as f32);
-            let parts = wanted[piece.span.clone()].iter().zip(&values[piece.span.clone()]);
-            for (carried, (unsent, plain)) in state.carried[piece.span.clone()].iter_mut().zip(parts) {
-                *carried = flushed(keep * unsent - lookahead * plain);
-            }
-        }
-        Ok((step, state))
+        let mut sent = Vec::from_iter(shard.chunks().map(|_| None));
+        let chunks = shard.chunks().zip(values.chunks(self.chunk_len())).zip(&mut sent).enumerate();
+        threads::for_each(order.threads, chunks, |(at, ((index, plain), sent))| {
+            let carried = state.and_then(|state| state.carried.get(at)).map_or(&[][..], Vec::as_slice);
+            *sent = Some(self.send_with_feedback(shard, index, plain, carried, order));
+        });
+        let (step, carried) = sent.into_iter().flatten().collect::<Result<_, _>>()?;
+        Ok((step, ShardState { steps, averages, carried }))
+    }
+
+    /// Chunk `index` of the step, and what it carries over, given the optimizer's own step and what was carried before.
+    fn send_with_feedback(
+        &self,
+        shard: &Shard,
+        index: u32,
+        plain: &[f32],
+        carried: &[f32],
+        order: &StepOrder,
+    ) -> Result<(Coded, Vec<f32>), StepError> {
+        let (pieces, mut wanted) = (shard.pieces_in(index, self.chunk_len()), plain.to_vec());
+        with_widest_vectors(
+            #[inline(always)]
+            || {
+                for (piece, span) in pieces.clone() {
+                    let ahead = 1.0 + piece.feedback().lookahead as f32;
+                    wanted[span].iter_mut().for_each(|wanted| *wanted *= ahead);
+                }
+                wanted.iter_mut().zip(carried).for_each(|(wanted, carried)| *wanted += carried);
+            },
+        );
+        let coded = self.send_within_limit(shard, index, &mut wanted, order)?;
+        let mut unsent = wanted;
+        unsent.truncate(pieces.clone().last().map_or(0, |(_, span)| span.end));
+        with_widest_vectors(
+            #[inline(always)]
+            || {
+                for (piece, span) in pieces {
+                    let (keep, lookahead) = (piece.feedback().keep as f32, piece.feedback().lookahead as f32);
+                    for (unsent, plain) in unsent[span.clone()].iter_mut().zip(&plain[span]) {
+                        *unsent = flushed(keep * *unsent - lookahead * plain);
+                    }
+                }
+            },
+        );
+        unsent.shrink_to_fit();
+        Ok((coded, unsent))
     }
 }
 

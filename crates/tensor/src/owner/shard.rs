@@ -62,7 +62,7 @@ impl Shard {
         self.chunks.clone()
     }
 
-    /// About how many nanoseconds [its step](Model::step_shard) takes on one fast core. It is at least 1.
+    /// About how many nanoseconds [its step](Model::step_shard) takes on one fast core in `f32`. It is at least 1.
     pub fn cost(&self) -> u64 {
         let flops = |piece: &Piece| match piece.rule {
             Rule::Adam(_) => 0,
@@ -78,7 +78,18 @@ impl Shard {
         ((self.trained_len() + averages) * size_of::<f32>()) as u64
     }
 
-    pub(super) fn trained_len(&self) -> usize {
+    /// The pieces that have values in chunk `index`, and their places in it.
+    pub(super) fn pieces_in(
+        &self,
+        index: u32,
+        chunk_len: usize,
+    ) -> impl Iterator<Item = (&Piece, Range<usize>)> + Clone {
+        let first = (index - self.chunks.start) as usize * chunk_len;
+        let pieces = self.pieces.iter().filter(move |it| it.span.start < first + chunk_len && first < it.span.end);
+        pieces.map(move |piece| (piece, piece.span.start.saturating_sub(first)..chunk_len.min(piece.span.end - first)))
+    }
+
+    fn trained_len(&self) -> usize {
         self.pieces.last().map_or(0, |piece| piece.span.end)
     }
 }
