@@ -8,7 +8,6 @@ mod defaults;
 mod direction;
 mod limit;
 mod newton_schulz;
-mod products;
 mod role;
 mod settings;
 mod shard;

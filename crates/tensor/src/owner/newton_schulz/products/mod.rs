@@ -1,4 +1,7 @@
-//! Products of large matrices, in `f32` or at twice its speed in 16-bit integers. See journal/fast-arithmetic.md.
+//! Products of large matrices, in 16-bit integers, at twice the speed of `f32`.
+//!
+//! Each row is rounded to multiples of a unit of its own, about a tenth as coarsely as by `bf16`. The sums are exact.
+//! See journal/fast-arithmetic.md.
 
 mod kernel;
 mod operand;
@@ -8,6 +11,7 @@ use std::ops::Range;
 use fearless_simd::prelude::*;
 use fearless_simd::{dispatch, f32x16, i32x16};
 
+pub(super) use self::kernel::are_fast;
 pub(super) use self::operand::{Operand, transposed};
 use crate::codec::level::level;
 
@@ -17,26 +21,9 @@ pub(super) const PANEL: usize = 16;
 pub(super) const BAND_PANELS: usize = 8;
 /// Words of two right panels that stay in the first cache while a band passes.
 const WORDS_AT_ONCE: usize = 128;
-/// Smaller matrices take too little time to be worth any rounding.
-const LEAST_SIDE_FOR_INTEGERS: usize = 256;
 
 /// A square piece of a matrix, row by row.
 pub(super) type Tile = [[f32; PANEL]; PANEL];
-
-/// How an operand's values are held.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Precision {
-    Floats,
-    /// As multiples of a unit for each row. Their sums are exact, and the rounding is about a tenth of `bf16`'s.
-    Integers,
-}
-
-impl Precision {
-    /// The faster one on this CPU, for a matrix whose shorter side is so long.
-    pub fn suited_to(side: usize) -> Self {
-        if side >= LEAST_SIDE_FOR_INTEGERS && kernel::multiplies_pairs(level()) { Self::Integers } else { Self::Floats }
-    }
-}
 
 /// Some of the dot products of `left`'s rows with `right`'s.
 pub(super) struct Band<'a> {
@@ -74,16 +61,13 @@ impl Band<'_> {
             let words = first..right[0].len().min(first + WORDS_AT_ONCE);
             let right = right.map(|all| &all[words.clone()]);
             for (panel, sums) in panels.clone().zip(&mut sums.0) {
-                kernel::add_products(self.left.precision, &self.left.words(panel, slab)[words.clone()], right, sums);
+                kernel::add_products(&self.left.words(panel, slab)[words.clone()], right, sums);
             }
         }
     }
 
     #[inline(always)]
     fn scaled<S: Simd>(&self, simd: S, slab: usize, [panel, other]: [usize; 2], sums: &kernel::Square) -> Tile {
-        if self.left.precision == Precision::Floats {
-            return bytemuck::cast(*sums);
-        }
         let (mut tile, units) = ([[0.0; PANEL]; PANEL], f32x16::from_slice(simd, self.right.units(other, slab)));
         for ((row, sums), &unit) in tile.iter_mut().zip(sums).zip(self.left.units(panel, slab)) {
             (i32x16::from_slice(simd, sums).to_float::<f32x16<S>>() * (units * unit)).store_slice(row);

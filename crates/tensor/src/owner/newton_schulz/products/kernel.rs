@@ -4,50 +4,47 @@
 use std::arch::x86_64::{_mm256_madd_epi16, _mm512_dpwssd_epi32};
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, f32x16, i32x16};
+use fearless_simd::{dispatch, i32x16};
 
-use super::{BAND_PANELS, PANEL, Precision};
+use super::{BAND_PANELS, PANEL};
 use crate::codec::level::level;
 
-/// For each row of a panel, the bits of one `f32` or of two `i16`.
+/// For each row of a panel, two `i16`.
 pub(super) type Word = [i32; PANEL];
-/// The running sums of a tile: integers, or the bits of floats.
+/// The running sums of a tile.
 pub(super) type Square = [Word; PANEL];
 
 /// Those of a band and two right panels.
 #[repr(align(64))]
 pub(super) struct Sums(pub [[Square; 2]; BAND_PANELS]);
 
-/// Whether one instruction multiplies and adds pairs of 16-bit integers.
-pub(super) fn multiplies_pairs(_level: Level) -> bool {
+/// Whether they beat `f32` here, as they do where one instruction multiplies and adds pairs of 16-bit integers.
+pub fn are_fast() -> bool {
     #[cfg(target_arch = "x86_64")]
-    if _level.as_avx2().is_some() {
+    if level().as_avx2().is_some() {
         return true;
     }
     false
 }
 
 /// Adds the dot product of each row of `left` with each row of the two `right` panels.
-pub(super) fn add_products(precision: Precision, left: &[Word], right: [&[Word]; 2], sums: &mut [Square; 2]) {
-    match precision {
-        Precision::Floats => dispatch!(level(), simd => in_registers::<_, false>(simd, left, right, sums)),
-        Precision::Integers => dispatch!(level(), simd => in_registers::<_, true>(simd, left, right, sums)),
-    }
+pub(super) fn add_products(left: &[Word], right: [&[Word]; 2], sums: &mut [Square; 2]) {
+    dispatch!(level(), simd => in_registers(simd, left, right, sums));
 }
 
 /// As many sums at a time as fill half the registers.
 #[inline(always)]
-fn in_registers<S: Simd, const PAIRS: bool>(simd: S, left: &[Word], right: [&[Word]; 2], sums: &mut [Square; 2]) {
+fn in_registers<S: Simd>(simd: S, left: &[Word], right: [&[Word]; 2], sums: &mut [Square; 2]) {
     if S::f32s::LEN == PANEL {
-        return add_rows::<S, PAIRS, 8, 2>(simd, left, right, sums);
+        return add_rows::<S, 8, 2>(simd, left, right, sums);
     }
     for (right, sums) in right.into_iter().zip(sums) {
-        add_rows::<S, PAIRS, 4, 1>(simd, left, [right], std::array::from_mut(sums));
+        add_rows::<S, 4, 1>(simd, left, [right], std::array::from_mut(sums));
     }
 }
 
 #[inline(always)]
-fn add_rows<S: Simd, const PAIRS: bool, const ROWS: usize, const PANELS: usize>(
+fn add_rows<S: Simd, const ROWS: usize, const PANELS: usize>(
     simd: S,
     left: &[Word],
     right: [&[Word]; PANELS],
@@ -65,8 +62,7 @@ fn add_rows<S: Simd, const PAIRS: bool, const ROWS: usize, const PANELS: usize>(
             for (row, &left) in left.as_chunks::<ROWS>().0[nth].iter().enumerate() {
                 for (held, right) in held.iter_mut().zip(&right) {
                     let (left, right) = (i32x16::splat(simd, left), i32x16::from_slice(simd, &right[at]));
-                    held[row] =
-                        if PAIRS { add_pairs(held[row], left, right) } else { add_floats(held[row], left, right) };
+                    held[row] = add_pairs(held[row], left, right);
                 }
             }
         }
@@ -76,11 +72,6 @@ fn add_rows<S: Simd, const PAIRS: bool, const ROWS: usize, const PANELS: usize>(
             }
         }
     }
-}
-
-#[inline(always)]
-fn add_floats<S: Simd>(sums: i32x16<S>, left: i32x16<S>, right: i32x16<S>) -> i32x16<S> {
-    left.bitcast::<f32x16<S>>().mul_add(right.bitcast::<f32x16<S>>(), sums.bitcast::<f32x16<S>>()).bitcast()
 }
 
 /// Adds the product of each lane's lower halves, and that of its upper halves. The sums may wrap on the way.
@@ -103,8 +94,12 @@ fn add_pairs<S: Simd>(sums: i32x16<S>, left: i32x16<S>, right: i32x16<S>) -> i32
 #[cfg(target_arch = "x86_64")]
 fearless_simd::kernel!(
     #[inline(always)]
-    fn add_pairs_512(_avx512: Avx512, sums: Word, left: Word, right: Word) -> Word {
-        bytemuck::cast(_mm512_dpwssd_epi32(bytemuck::cast(sums), bytemuck::cast(left), bytemuck::cast(right)))
+    fn add_pairs_512(avx512: Avx512, sums: Word, left: Word, right: Word) -> Word {
+        let [sums, left, right] = [sums, left, right].map(
+            #[inline(always)]
+            |word| i32x16::simd_from(avx512, word).into(),
+        );
+        *i32x16::simd_from(avx512, _mm512_dpwssd_epi32(sums, left, right))
     }
 );
 

@@ -1,10 +1,10 @@
-//! A matrix laid out for products with its rows, and rounded if they are in integers.
+//! A matrix laid out for products with its rows, and rounded.
 
 use fearless_simd::prelude::*;
 use fearless_simd::{dispatch, f32x16, i32x16};
 
 use super::kernel::Word;
-use super::{PANEL, Precision, Tile};
+use super::{PANEL, Tile};
 use crate::codec::level::level;
 use crate::owner::threads;
 use crate::scratch::Scratch;
@@ -20,8 +20,7 @@ const LEAST_UNIT: f32 = 1e-18;
 const ROUNDER: f32 = (3 << 22) as f32;
 
 /// A matrix whose rows are padded with zeros to whole tiles, and to an even number of panels.
-pub(in crate::owner) struct Operand {
-    pub(super) precision: Precision,
+pub struct Operand {
     /// For each panel and each of its slabs, the rows' units and then their words.
     words: Scratch<Word>,
     panels: usize,
@@ -32,14 +31,9 @@ pub(in crate::owner) struct Operand {
 impl Operand {
     /// `columns(panel, nth, tile)` writes the `nth` sixteen columns of a panel, a column at a time. It should be inlined.
     #[inline(always)]
-    pub fn new(
-        precision: Precision,
-        [height, width]: [usize; 2],
-        threads: usize,
-        columns: impl Fn(usize, usize, &mut Tile) + Sync,
-    ) -> Self {
+    pub fn new([height, width]: [usize; 2], threads: usize, columns: impl Fn(usize, usize, &mut Tile) + Sync) -> Self {
         let (panels, tiles) = (height.div_ceil(PANEL).next_multiple_of(2), width.div_ceil(PANEL));
-        let (slab_len, panel_len) = Self::lens(precision, tiles);
+        let (slab_len, panel_len) = Self::lens(tiles);
         let mut words = Scratch::new(panels * panel_len);
         threads::for_each(threads, words.chunks_mut(panel_len).enumerate(), |(panel, words)| {
             let mut values = Scratch::<Tile>::new(SLAB_TILES.min(tiles));
@@ -48,16 +42,15 @@ impl Operand {
                 dispatch!(level(), _simd => for (nth, tile) in (first..).zip(&mut *values) {
                     columns(panel, nth, tile);
                 });
-                write_slab(precision, values.as_flattened(), words);
+                write_slab(values.as_flattened(), words);
             }
         });
-        Self { precision, words, panels, tiles }
+        Self { words, panels, tiles }
     }
 
     /// The words of a whole slab, and of a panel.
-    fn lens(precision: Precision, tiles: usize) -> (usize, usize) {
-        let in_a_tile = if precision == Precision::Floats { PANEL } else { PANEL / 2 };
-        (1 + SLAB_TILES * in_a_tile, tiles.div_ceil(SLAB_TILES) + tiles * in_a_tile)
+    fn lens(tiles: usize) -> (usize, usize) {
+        (1 + SLAB_TILES * PANEL / 2, tiles.div_ceil(SLAB_TILES) + tiles * PANEL / 2)
     }
 
     pub fn panels(&self) -> usize {
@@ -70,7 +63,7 @@ impl Operand {
 
     #[inline(always)]
     fn slab(&self, panel: usize, slab: usize) -> &[Word] {
-        let (slab_len, panel_len) = Self::lens(self.precision, self.tiles);
+        let (slab_len, panel_len) = Self::lens(self.tiles);
         &self.words[panel * panel_len..][slab * slab_len..panel_len.min((slab + 1) * slab_len)]
     }
 
@@ -84,11 +77,8 @@ impl Operand {
     }
 }
 
-fn write_slab(precision: Precision, columns: &[[f32; PANEL]], slab: &mut [Word]) {
+fn write_slab(columns: &[[f32; PANEL]], slab: &mut [Word]) {
     let (units, words) = slab.split_first_mut().expect("a slab has its units");
-    if precision == Precision::Floats {
-        return words.copy_from_slice(bytemuck::cast_slice(columns));
-    }
     dispatch!(level(), simd => {
         let [mut squares, mut peaks] = [[f32x16::splat(simd, 0.0); 4]; 2];
         for four in columns.as_chunks::<4>().0 {
@@ -111,7 +101,7 @@ fn write_slab(precision: Precision, columns: &[[f32; PANEL]], slab: &mut [Word])
 }
 
 /// A tile's columns.
-pub(in crate::owner) fn transposed(tile: &Tile, columns: &mut Tile) {
+pub fn transposed(tile: &Tile, columns: &mut Tile) {
     dispatch!(level(), simd => {
         let mut held = [f32x16::splat(simd, 0.0); PANEL];
         for (held, row) in held.iter_mut().zip(tile) {
