@@ -69,3 +69,22 @@ fn a_lone_keeper_of_a_large_model_is_given_the_time_that_its_optimizer_needs() {
     assert!(report.epochs >= 2 && report.epoch_s.min > 120.0 && new_rosters(&lines) == 0, "{report}");
     assert_eq!(report.shard_resets, Some(0));
 }
+
+/// One of its eight peers can be dialled, and would by itself take over 20 s for the optimizer.
+const CLUB: &str = "
+    run = { target_samples = 400, padding_mb = 1600, padding_width = 1024, padding_optimizer = 'muon', codec = 'fitted', checkpoint_every = 10 }
+    class = [{ name = 'fibre', count = 1, samples_per_s = 3, up_mbit = 500, down_mbit = 500, latency_ms = 10 },
+             { name = 'nat', count = 7, samples_per_s = 3, up_mbit = 100, down_mbit = 300, latency_ms = 25, reachable = false }]";
+
+#[test]
+fn members_that_cannot_be_dialled_keep_shards_and_may_die_in_mid_round() {
+    for deed in ["kill", "sleep"] {
+        let event = format!("event = [{{ at_s = 30, do = '{deed}', class = 'nat', during = 'reducing' }}]");
+        let Played { report, lines, .. } = play(1, 110, &format!("{CLUB}\n{event}"));
+        assert!(
+            report.epoch_s.p50 < 24.0 && report.epoch_s.max < 40.0 && new_rosters(&lines) == 0,
+            "{event}: {report}"
+        );
+        assert!(report.shard_resets > Some(0), "{event}: {report}");
+    }
+}

@@ -21,7 +21,7 @@ use crate::types::plan::{Key, Plan};
 use crate::types::progress::{Dated, FIRST_HORIZON};
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, work_patience};
-use crate::wire::message::{Ask, Brief, Counts, GroupTally, Holding, KeeperReport, RoundMessage, Tally};
+use crate::wire::message::{Ask, Brief, Counts, GroupTally, Holding, KeeperReport, Message, RoundMessage, Tally};
 
 /// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
 pub(crate) const WARM_UP: Duration = ms(4000);
@@ -48,6 +48,7 @@ pub(crate) struct Delegate {
     /// See [`RoundMessage::Norm`].
     norm: Option<(Hash, f32)>,
     report_timers: ReportTimers,
+    next_call_at: Time,
 }
 
 /// What makes a roll news: how many members it has, and how many checkpoints they list.
@@ -84,6 +85,7 @@ impl Delegate {
             horizon: FIRST_HORIZON,
             norm: None,
             report_timers: ReportTimers::default(),
+            next_call_at: now,
         }
     }
 
@@ -124,19 +126,41 @@ impl Delegate {
         }
     }
 
-    /// It has a `keeper` in a run whose owners run the optimizer.
+    /// If nobody can dial this peer, keeps connections open to those who must reach it as an owner: its group's owners and the
+    /// deciders. False if it cannot, since a stand-in sums for its group.
+    fn call_on_feeders(&mut self, cx: &mut Context, plan: &Plan, in_group: &Owner) -> bool {
+        if cx.me.address.is_some() {
+            return true;
+        }
+        let feeders = in_group.layout().map(Layout::owners).unwrap_or_default();
+        if !self.owner.slice().is_empty() && cx.now >= self.next_call_at {
+            self.next_call_at = cx.now + HEARTBEAT;
+            for contact in feeders.iter().chain(&plan.deciders).map(|&seat| plan.contact(seat)) {
+                if contact.address.is_some() && !cx.has_heard_lately(contact.id) {
+                    cx.send(contact, Message::Ping(Vec::new()));
+                }
+            }
+        }
+        feeders.iter().all(|&seat| plan.serves_group(seat) || plan.contact(seat).id == cx.me.id)
+    }
+
+    /// It has a `keeper` in a run whose owners run the optimizer. `in_group` is this peer as an owner of the first level.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         plan: &Plan,
         status: &Status,
-        group: Option<&GroupLeader>,
+        (group, in_group): (Option<&GroupLeader>, &Owner),
         mut keeper: Option<&mut Keeper>,
     ) {
         match &mut keeper {
             Some(keeper) => self.owner.optimize(cx, keeper, self.norm),
             None => self.owner.advance(cx),
         }
+        if let Some(keeper) = keeper.as_mut().filter(|_| plan.groups.len() == 1) {
+            self.owner.anticipate(cx, plan, keeper, in_group);
+        }
+        let may_own = status.may_own() && self.call_on_feeders(cx, plan, in_group);
         let report = keeper.map(|keeper| keeper.report());
         let holding = self.owner.holding();
         let roll_gist =
@@ -146,7 +170,7 @@ impl Delegate {
         let forecasts = if group.is_some() { (2 * gap).max(HEARTBEAT / 2) } else { HEARTBEAT };
         let heartbeat = self.follower.heartbeat(gap).min(forecasts);
         let proofs = (self.owner.vouched(), gist.as_ref().and_then(|(counts, ..)| counts.receipt), report.clone());
-        if !self.report_timers.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), status.may_own(), gist)) {
+        if !self.report_timers.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), may_own, gist)) {
             return;
         }
         if let Some(report) = report {
@@ -175,7 +199,7 @@ impl Delegate {
         cx.send_in(
             plan.id,
             self.follower.leader(plan),
-            RoundMessage::Tally(Tally { info: status.info.clone(), may_own: status.may_own(), holding, group }),
+            RoundMessage::Tally(Tally { info: status.info.clone(), may_own, holding, group }),
         );
     }
 }

@@ -5,6 +5,7 @@
 //! seal, and are dropped unless they can be moved on to the tip. A shard that has no state starts from zero.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use swarmstep_tensor::{Clip, Hash};
 
@@ -34,6 +35,8 @@ pub(crate) struct Keeper {
     jobs: BTreeMap<JobId, u32>,
     /// When those were begun, and the cost of their steps.
     began: (Time, u64),
+    /// How long the steps since the last timing took, and their cost.
+    worked: (Duration, u64),
     timings: VecDeque<f32>,
 }
 
@@ -41,6 +44,8 @@ pub(crate) struct Keeper {
 #[derive(Default)]
 struct Attempt {
     set: Hash,
+    /// The hash of the parts that each shard's work began with.
+    inputs: BTreeMap<u32, Hash>,
     /// Of each shard's mean gradient, in a run that clips.
     lengths: BTreeMap<u32, f32>,
     /// The norm of the whole gradient, by which `steps` were clipped.
@@ -50,6 +55,23 @@ struct Attempt {
     has_failed: bool,
     /// Whether its round is over. It may still be sealed, but a wrong result is not offered again.
     is_closed: bool,
+}
+
+impl Attempt {
+    /// Forgets its work if any was done on other parts than these. Work may begin before a receipt says whose are true.
+    fn begin_with(&mut self, ready: &[ShardParts]) {
+        let hash = |parts: &ShardParts| {
+            (
+                parts.shard,
+                Hash::of_value("parts", &Vec::from_iter(parts.columns.iter().flatten().map(|part| part.hash()))),
+            )
+        };
+        let inputs = Vec::from_iter(ready.iter().map(hash));
+        if inputs.iter().any(|(shard, hash)| self.inputs.get(shard).is_some_and(|before| before != hash)) {
+            *self = Self { set: self.set, ..Self::default() };
+        }
+        self.inputs.extend(inputs);
+    }
 }
 
 struct Step {
@@ -66,8 +88,8 @@ impl Step {
 
 impl Keeper {
     pub fn new(seal: &Seal) -> Self {
-        let (states, attempts, jobs, began, timings) = Default::default();
-        Self { seal: seal.clone(), states, attempts, jobs, began, timings }
+        let (states, attempts, jobs, began, worked, timings) = Default::default();
+        Self { seal: seal.clone(), states, attempts, jobs, began, worked, timings }
     }
 
     /// Leaves a round, and moves the states on to the chain's tip as far as its seals allow.
@@ -95,41 +117,52 @@ impl Keeper {
     }
 
     /// Works towards the step of `shards` for a set, and gives its chunks once they are all there. A run that clips
-    /// gets as far as the shards' lengths without the `norm`. `parts` gives none while any is missing.
+    /// gets as far as the shards' lengths without the `norm`. `parts` gives none for a shard while any is missing.
+    /// No more than `most` jobs are begun at a time.
     pub fn step(
         &mut self,
         cx: &mut Context,
         (set, norm): (Hash, Option<f32>),
-        shards: &[u32],
+        (shards, most): (&[u32], usize),
         parts: impl Fn(&Context, u32) -> Option<ShardParts>,
     ) -> Option<Vec<(u32, Payload)>> {
         if !self.jobs.is_empty() {
             return None;
         }
         self.turn_to(set);
-        let attempt = self.attempts.back_mut().filter(|attempt| !attempt.has_failed)?;
+        let (attempt, ready) =
+            (self.attempts.back_mut()?, Vec::from_iter(shards.iter().filter_map(|&it| parts(cx, it))));
+        attempt.begin_with(&ready);
+        if attempt.has_failed {
+            return None;
+        }
         self.began = (cx.now, 0);
-        let mut clip = Clip::NONE;
+        let (mut clip, has_all) = (Clip::NONE, ready.len() == shards.len());
         if let Some(max_norm) = cx.charter.clauses.clip_norm {
-            for &shard in shards.iter().filter(|shard| !attempt.lengths.contains_key(shard)) {
-                let work = Work::Measure { parts: parts(cx, shard)?, less_noise: cx.charter.notes_noise() };
-                self.jobs.insert(cx.run(work), shard);
+            for parts in ready.iter().filter(|parts| !attempt.lengths.contains_key(&parts.shard)).take(most) {
+                let work = Work::Measure { parts: parts.clone(), less_noise: cx.charter.notes_noise() };
+                self.jobs.insert(cx.run(work), parts.shard);
             }
             clip = Clip::to_norm(max_norm, [f64::from(norm.filter(|_| self.jobs.is_empty())?).powi(2)]);
             if std::mem::replace(&mut attempt.norm, norm) != norm {
                 attempt.steps.clear();
             }
         }
-        for &shard in shards.iter().filter(|shard| !attempt.steps.contains_key(shard)) {
-            let (parts, state) = (parts(cx, shard)?, self.states.get(&shard).cloned());
+        for parts in ready.into_iter().filter(|parts| !attempt.steps.contains_key(&parts.shard)).take(most) {
+            let (shard, state) = (parts.shard, self.states.get(&parts.shard).cloned());
             if state.is_none() {
                 cx.note(Note::Reset { parent: self.seal.hash(), chunk: cx.shards[shard as usize].chunks().start });
             }
             self.began.1 += cx.shards[shard as usize].cost();
             self.jobs.insert(cx.run(Work::Optimize { parts, state, parent: self.seal.clone(), clip }), shard);
         }
-        let steps: Option<Vec<&Step>> = shards.iter().map(|shard| attempt.steps.get(shard)).collect();
-        Some(steps?.into_iter().flat_map(|step| step.chunks.iter().cloned()).collect())
+        let steps: Vec<&Step> = shards.iter().map(|shard| attempt.steps.get(shard)).collect::<Option<_>>()?;
+        let (took, cost) = std::mem::take(&mut self.worked);
+        if cost > 0 {
+            self.timings.truncate(TIMINGS - 1);
+            self.timings.push_front(took.as_nanos() as f32 / cost as f32);
+        }
+        has_all.then(|| steps.into_iter().flat_map(|step| step.chunks.iter().cloned()).collect())
     }
 
     /// Makes this round's attempt at a set the newest.
@@ -162,8 +195,7 @@ impl Keeper {
         }
         let (began, cost) = self.began;
         if self.jobs.is_empty() && cost > 0 && cx.since(began) == cx.now - began {
-            self.timings.truncate(TIMINGS - 1);
-            self.timings.push_front(cx.since(began).as_nanos() as f32 / cost as f32);
+            self.worked = (self.worked.0 + cx.since(began), self.worked.1 + cost);
         }
     }
 

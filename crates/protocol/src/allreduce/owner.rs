@@ -18,6 +18,7 @@ use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS};
 use crate::types::ids::{PeerId, PeerKey, Seat};
 use crate::types::layout::{Layout, SliceId};
 use crate::types::payload::Payload;
+use crate::types::plan::Plan;
 use crate::types::receipt::{Receipt, Set, Voucher};
 use crate::types::time::ms;
 use crate::types::weight::Amount;
@@ -45,6 +46,8 @@ pub(crate) struct Owner {
     /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
     parts: BTreeMap<Hash, BTreeMap<PeerKey, BTreeMap<u32, Payload>>>,
     part_bytes: u64,
+    /// The input that was the last to bring its first part.
+    newest_input: Option<Hash>,
     /// The samples and the weight of each input. Its id covers both, so every sender of its parts has said the same.
     amounts: BTreeMap<Hash, Amount>,
     /// The inputs of which each peer has sent parts, oldest first.
@@ -134,7 +137,9 @@ impl Owner {
             return false;
         }
         self.inputs_from.entry(from).or_default().extend(new.then_some(input));
-        self.amounts.insert(input, amount);
+        if self.amounts.insert(input, amount).is_none() {
+            self.newest_input = Some(input);
+        }
         if let Entry::Vacant(place) =
             self.parts.entry(input).or_default().entry(from.key).or_default().entry(part.index)
         {
@@ -150,7 +155,7 @@ impl Owner {
         {
             holding.inputs.insert(at, input);
             cx.wake_soon();
-        } else if part.level == Level::Group && self.is_named(input) {
+        } else if self.is_named(input) || part.level == Level::Swarm && !cx.shards.is_empty() {
             cx.wake_by(cx.now + SUMMING_GAP);
         }
         true
@@ -223,17 +228,43 @@ impl Owner {
         let is_due = self.is_due();
         let Some(set) = self.set.as_ref().filter(|_| is_due) else { return };
         let (id, amount) = (set.id(), set.inputs.iter().map(|input| self.amounts[input]).sum::<Amount>());
-        let shards = Vec::from_iter(self.slice.iter().filter_map(|&index| placement::beginning_at(&cx.shards, index)));
-        let parts = |cx: &Context, shard: u32| {
-            let column = |index| self.column(set, self.slice.binary_search(&index).ok()?);
-            let columns = cx.shards[shard as usize].chunks().map(column).collect::<Option<_>>()?;
-            Some(ShardParts { shard, columns, divisor: amount.weight() })
-        };
         let norm = norm.filter(|(of, _)| *of == id).map(|(_, norm)| norm);
-        if let Some(chunks) = keeper.step(cx, (id, norm), &shards, parts) {
+        if let Some(chunks) = self.step(cx, keeper, ((id, norm), amount, usize::MAX), |nth| self.column(set, nth)) {
             self.sign(cx, id, amount, chunks);
             self.is_due();
         }
+    }
+
+    /// In a swarm of one group, has a keeper begin on the group's newest sum before it is named, shard by shard as its
+    /// chunks come from the group's owners. `group` is this peer as one of those, whose sums must not wait behind its steps.
+    pub fn anticipate(&self, cx: &mut Context, plan: &Plan, keeper: &mut Keeper, group: &Self) {
+        let Some((input, layout)) = self.newest_input.zip(group.layout.as_ref()).filter(|_| self.set.is_none()) else {
+            return;
+        };
+        let Some((parts, &amount)) = self.parts.get(&input).zip(self.amounts.get(&input)) else { return };
+        if amount.samples >= cx.charter.target {
+            let set = Set { inputs: vec![input], divisor: Some(amount.samples) }.id();
+            let part = |index| parts.get(&plan.contact(layout.owner(index)).id.key)?.get(&index).cloned();
+            let most = if group.slice.is_empty() || group.vouched().is_some() { usize::MAX } else { 1 };
+            self.step(cx, keeper, ((set, None), amount, most), |nth| Some(vec![part(self.slice[nth])?]));
+        }
+    }
+
+    /// See [`Keeper::step`]. `column` gives the parts of its nth chunk.
+    fn step(
+        &self,
+        cx: &mut Context,
+        keeper: &mut Keeper,
+        (set, amount, most): ((Hash, Option<f32>), Amount, usize),
+        column: impl Fn(usize) -> Option<Vec<Payload>>,
+    ) -> Option<Vec<(u32, Payload)>> {
+        let shards = Vec::from_iter(self.slice.iter().filter_map(|&index| placement::beginning_at(&cx.shards, index)));
+        let parts = |cx: &Context, shard: u32| {
+            let columns =
+                cx.shards[shard as usize].chunks().map(|index| column(self.slice.binary_search(&index).ok()?));
+            Some(ShardParts { shard, columns: columns.collect::<Option<_>>()?, divisor: amount.weight() })
+        };
+        keeper.step(cx, set, (&shards, most), parts)
     }
 
     /// Takes back its sums, which were clipped by a norm that no longer holds.
@@ -254,6 +285,10 @@ impl Owner {
     fn sign(&mut self, cx: &Context, set: Hash, amount: Amount, chunks: Vec<(u32, Payload)>) {
         let hashes = chunks.iter().map(|(index, chunk)| (*index, chunk.hash())).collect();
         self.sums = Some((Sums { set, amount, chunks }, Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer)));
+    }
+
+    pub fn layout(&self) -> Option<&Layout> {
+        self.layout.as_ref()
     }
 
     pub fn holding(&self) -> Option<Holding> {

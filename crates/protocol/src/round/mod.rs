@@ -267,7 +267,7 @@ impl Round {
                 cx,
                 &self.plan,
                 status,
-                self.group_leader.as_ref(),
+                (self.group_leader.as_ref(), &self.member.owner),
                 self.placement.is_some().then_some(keeper),
             );
         }

@@ -55,7 +55,7 @@ impl Rig {
     /// Has a step give a chunk of this value and the state `next`, or fail. Gives the state that it began from.
     fn step(&mut self, set: Hash, value: f32, next: Option<&str>) -> Option<Hash> {
         let parts = |_: &Context, shard| Some(ShardParts { shard, columns: Vec::new(), divisor: Samples(1).into() });
-        assert!(self.keeper.step(&mut self.cx, (set, None), &[0], parts).is_none());
+        assert!(self.keeper.step(&mut self.cx, (set, None), (&[0], 1), parts).is_none());
         let Some(Action::Run(job, Work::Optimize { state: before, .. })) = self.cx.actions.pop_back() else {
             panic!("no step was begun")
         };
@@ -115,4 +115,20 @@ fn a_failed_step_is_tried_again_from_zero_before_it_is_reported() {
     let mut rig = Rig::new();
     assert_eq!((rig.step(rig.next_set(), 1.0, None), rig.keeper.report().has_failed), (Some(state("first")), false));
     assert_eq!((rig.step(rig.next_set(), 1.0, None), rig.keeper.report().has_failed), (None, true));
+}
+
+#[test]
+fn a_step_that_was_begun_early_is_taken_again_if_the_true_parts_are_others() {
+    let mut rig = Rig::new();
+    let set = rig.next_set();
+    let mut step = |value: f32| {
+        let parts = |_: &Context, shard| Some(ShardParts { shard, columns: vec![chunks(value)], divisor: Samples(1).into() });
+        let done = rig.keeper.step(&mut rig.cx, (set, None), (&[0], 1), parts);
+        if let Some(Action::Run(job, _)) = rig.cx.actions.pop_back() {
+            rig.keeper.on_finished(&rig.cx, job, Some(&[chunks(value).remove(0), Payload::hollow(state("next"))]));
+        }
+        done.map(|done| done[0].1.hash())
+    };
+    let of = |value| Some(chunks(value)[0].hash());
+    assert_eq!([step(1.0), step(1.0), step(2.0), step(2.0)], [None, of(1.0), None, of(2.0)]);
 }

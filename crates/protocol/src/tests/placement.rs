@@ -129,3 +129,28 @@ fn in_a_lone_group_each_keeper_but_a_weak_one_sums_its_own_chunks() {
     assert!(keepers.iter().zip(summers(10).unwrap()).all(|(&keeper, summer)| (summer == keeper) == (keeper != 0)));
     assert_eq!(summers(300), None);
 }
+
+#[test]
+fn members_that_cannot_be_dialled_keep_shards_only_in_a_lone_group_and_as_far_as_they_can_be_fed() {
+    let hidden_share = |count: u32, dialable_uplink| {
+        let present =
+            (0..count).map(|index| info(index, index % 4 == 0, if index % 4 == 0 { dialable_uplink } else { CABLE }));
+        Swarm::new().round(present).iter().filter(|&&keeper| keeper % 4 != 0).count() * 100 / 144
+    };
+    let shares = [hidden_share(12, FIBRE), hidden_share(12, CABLE), hidden_share(320, FIBRE)];
+    assert!(shares[0] > 60 && (20..60).contains(&shares[1]) && shares[2] == 0, "{shares:?}");
+}
+
+#[test]
+fn a_keeper_that_has_proved_three_times_as_fast_gets_more_of_a_new_deal() {
+    let (swarm, roster) =
+        (Swarm::new(), Roster::default().succeed((0..6).map(|index| info(index, true, FIBRE)), Epoch(0)));
+    let placement = Placement::new(&swarm.charter, swarm.shards, &Plan::new(Hash::default(), 0, roster), &[]);
+    let candidate = |seat| Candidate {
+        seat: Seat(seat),
+        uplink: BytesPerSecond(FIBRE),
+        slowness: Some(if seat == 0 { 0.3 } else { 0.9 }),
+    };
+    let layout = placement.deal(&Vec::from_iter((0..6).map(candidate)), None);
+    assert!(layout.slice_of(Seat(0)).len() > 3 * layout.slice_of(Seat(1)).len() / 2);
+}

@@ -107,7 +107,7 @@ pub enum Action {
 }
 
 /// The groups' sums of one shard.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ShardParts {
     /// Its place among the model's [shards](swarmstep_tensor::Model::shards).
     pub shard: u32,
