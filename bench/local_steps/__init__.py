@@ -1,0 +1,1 @@
+"""What local steps learn, and on how many bytes."""
