@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use clap::Args;
 use swarmstep_node::trust::Place;
 use swarmstep_organiser::{ADAMW_FINE_TUNING_RATE, Founded, init};
-use swarmstep_tensor::{Codec, Model, Muon, Optimizer, Tensor};
+use swarmstep_tensor::{Codec, LocalSteps, Model, Muon, Optimizer, Tensor};
 
 use crate::Failure;
 
@@ -58,13 +58,21 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     for (alias, name) in model.aliases() {
         writeln!(out, "  tied      {alias} is {name}")?;
     }
-    if model.steps_at_owners() {
+    if has_muon(model) {
         describe_rules(out, model, founded.guessed_roles)?;
     }
     if charter.clauses.job.is_some() {
         writeln!(out, "  job       signed with the run, so volunteers only type `swarmstep train INVITATION`")?;
     }
-    writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
+    let target = charter.target.0;
+    match model.local_steps() {
+        None => writeln!(out, "  an epoch  {target} samples, for one optimizer step")?,
+        Some(LocalSteps { steps, rate, momentum, .. }) => {
+            let each = target / u64::from(steps);
+            writeln!(out, "  an epoch  {target} samples, for {steps} local steps: all trainers share {each} for each")?;
+            writeln!(out, "  outer     step along the trainers' mean at lr {rate}, with momentum {momentum}")?;
+        }
+    }
     if founded.is_fine_tuning {
         describe_fine_tuning(out, model, schedule_reached.is_some())?;
     }
@@ -94,12 +102,14 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     }
     founded.differences.iter().try_for_each(|difference| writeln!(out, "  changed   {difference}"))?;
     match charter.staleness.epochs() {
+        0 if model.local_steps().is_some() => writeln!(out, "  staleness 0: trainers wait while an epoch closes")?,
         0 => writeln!(out, "  staleness 0: every gradient is of the newest weights, as on one machine")?,
         epochs => writeln!(out, "  staleness {epochs}: gradients may be a step old, so that machines do not idle")?,
     }
+    let clipped = if model.local_steps().is_some() { "each batch's gradient" } else { "each epoch's mean gradient" };
     match charter.clauses.clip_norm {
-        Some(norm) => writeln!(out, "  clipping  each epoch's mean gradient is clipped to a norm of {norm}")?,
-        None => writeln!(out, "  clipping  none (`clip_norm = 1.0` clips each epoch's mean gradient)")?,
+        Some(norm) => writeln!(out, "  clipping  {clipped} is clipped to a norm of {norm}")?,
+        None => writeln!(out, "  clipping  none (`clip_norm = 1.0` clips {clipped})")?,
     }
     match charter.codec {
         Codec::F32 => writeln!(out, "  codec     f32: gradients travel exactly")?,
@@ -136,9 +146,9 @@ fn describe_fine_tuning(out: &mut impl Write, model: &Model, is_export: bool) ->
     let rate = model.schedule().peak_rate;
     writeln!(out, "  weights   are trained already, and go on at lr {rate}")?;
     let suited = match model.groups()[0].optimizer {
-        _ if model.steps_at_owners() => Muon::FINE_TUNING_RATE,
+        _ if has_muon(model) => Muon::FINE_TUNING_RATE,
         // An export may be of a run from scratch that is only half done.
-        Optimizer::AdamW(_) | Optimizer::Lookahead(_) if !is_export => ADAMW_FINE_TUNING_RATE,
+        Optimizer::AdamW(_) | Optimizer::Lookahead(_) | Optimizer::Local(..) if !is_export => ADAMW_FINE_TUNING_RATE,
         _ => return Ok(()),
     };
     // An adapter is new, and bears higher rates.
@@ -151,13 +161,19 @@ fn describe_fine_tuning(out: &mut impl Write, model: &Model, is_export: bool) ->
     Ok(())
 }
 
+/// Whether its `kind` is "muon". With local steps, owners step AdamW's runs too.
+fn has_muon(model: &Model) -> bool {
+    let is_muon = model.groups().iter().any(|group| group.optimizer.inner().muon().is_some());
+    is_muon || model.steps_at_owners() && model.local_steps().is_none()
+}
+
 /// The organiser must be able to check which tensors are Muon's.
 fn describe_rules(out: &mut impl Write, model: &Model, guessed: usize) -> io::Result<()> {
     for (index, group) in model.groups().iter().enumerate() {
         let tensors = Vec::from_iter(model.trained().iter().filter(|tensor| tensor.group == index));
         let Some(largest) = tensors.iter().rev().max_by_key(|tensor| tensor.parameters()) else { continue };
         let matrices = |muon: Muon| if muon.transposed { "transposed matrices" } else { "matrices" };
-        let (rule, kind) = match group.optimizer {
+        let (rule, kind) = match group.optimizer.inner() {
             Optimizer::Muon(muon) => ("muon", matrices(muon).into()),
             Optimizer::StackedMuon(muon, [rows, width]) => {
                 ("muon", format!("stacks of {rows} x {width} {}", matrices(muon)))

@@ -41,6 +41,7 @@ fn gradient(stand_in: &StandIn, state: &[Chunk], number: u64) -> StandInGradient
         epoch: Default::default(),
         first_sample: number * u64::from(SAMPLES),
         seating: None,
+        due_in: None,
         state: state.to_vec(),
     };
     stand_in.trainer(1e9, SAMPLES).compute(batch).1

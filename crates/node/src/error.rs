@@ -69,6 +69,8 @@ pub enum StartError {
     Listen { address: SocketAddr, cause: io::Error },
     #[error("the run's model cannot be trained: {0}")]
     Model(ModelError),
+    #[error("this run has local steps, and this trainer only computes gradients")]
+    LocalSteps,
     #[error("the initial state is not the one that the run's charter names")]
     InitialState,
     #[error("cannot start the peer's threads: {0}")]

@@ -1,5 +1,7 @@
 //! What a node asks of whatever computes gradients.
 
+use std::time::Duration;
+
 use swarmstep_protocol::{Computed, Contribution, Epoch, Seating};
 use swarmstep_tensor::Chunk;
 
@@ -12,6 +14,8 @@ pub struct Batch {
     pub first_sample: u64,
     /// The peer's place in its round, by which [`Rows`](swarmstep_protocol::Rows) keeps out of the others' way.
     pub seating: Option<Seating>,
+    /// How long the open epoch is forecast to take more batches.
+    pub due_in: Option<Duration>,
     /// The state to compute on. A trainer that drops these early lets the node free a state that it has moved past.
     pub state: Vec<Chunk>,
 }
@@ -20,6 +24,10 @@ pub struct Batch {
 pub trait Trainer: Send + 'static {
     /// The form in which it keeps gradients until they are sent.
     type Gradient: Gradient;
+
+    /// Whether it knows that in a run with [local steps](swarmstep_tensor::Model::local_steps) its sums must be how far it
+    /// has moved, times their weight. A node refuses any other trainer there.
+    const TAKES_LOCAL_STEPS: bool = false;
 
     /// Blocks until the batch is done. Gives which samples it took, and their mean gradient times the batch's
     /// [weight](Computed::weight). By default that is the sum of their gradients.
@@ -51,6 +59,11 @@ pub trait Gradient: Send + 'static {
     /// outliers are found, since garbage in BatchNorm's statistics need not show in a gradient.
     fn buffer_growth(&self) -> f32 {
         1.0
+    }
+
+    /// The Euclidean length by which outliers are found, if not its own. Local steps are of one size whatever the gradients.
+    fn length(&self) -> Option<f32> {
+        None
     }
 
     /// The sum, cut as the model cuts gradients. If it ends early, nothing is offered.

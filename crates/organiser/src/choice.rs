@@ -15,6 +15,8 @@ const LADDER: [Codec; 4] = [
     Codec::Rot { up: Bits::Four, down: Bits::Four },
     Codec::Rot { up: Bits::Two, down: Bits::Four },
 ];
+/// See journal/local-steps.md.
+const FOR_LOCAL_STEPS: Codec = Codec::Rot { up: Bits::One, down: Bits::Two };
 /// An epoch that is this short already would gain too little from the ladder's next rung.
 const SHORT_EPOCH: Duration = Duration::from_secs(10);
 
@@ -28,12 +30,17 @@ const MAX_CHECKPOINT_EVERY: u64 = 100;
 
 /// The codecs that are known to train this model well, from the exact to the coarsest.
 pub fn codecs_to_consider(model: &Model) -> Vec<Codec> {
-    LADDER.into_iter().chain(model.steps_at_owners().then_some(Codec::FACTORED)).collect()
+    let coarsest = if model.local_steps().is_some() { FOR_LOCAL_STEPS } else { Codec::FACTORED };
+    LADDER.into_iter().chain(model.steps_at_owners().then_some(coarsest)).collect()
 }
 
 /// The most exact codec that gives short epochs, or else the coarsest that is known to train well. Where owners step,
 /// its updates must also spare the holders' disks.
 pub fn codec_for(model: &Model) -> Codec {
+    // Whoever takes local steps wants little traffic, however small the model.
+    if model.local_steps().is_some() {
+        return FOR_LOCAL_STEPS;
+    }
     let codecs = codecs_to_consider(model);
     let will_do = |codec: &&Codec| {
         let estimate = Estimate::of(model, **codec);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use swarmstep_protocol::Charter;
-use swarmstep_tensor::{Codec, Model, Shard, Stage};
+use swarmstep_tensor::{Codec, Inner, Model, Optimizer, Shard, Stage, Tensor};
 
 const MBIT: f64 = 1e6 / 8.0;
 /// An epoch is taken to need cable's samples, and not to wait for DSL's.
@@ -117,6 +117,13 @@ pub fn memory_bytes(charter: &Charter, owners: u64) -> u64 {
     };
     let travelling = contribution + parts + 2 * charter.bytes(Stage::Update);
     states * state + piles * charter.gradient_bytes() + travelling + shard_bytes(&charter.model, owners)
+}
+
+/// What a trainer's own optimizer needs beside the model under local steps, beyond what an epoch's sum would. Muon's
+/// momentum takes that sum's place, and Adam also has a second moment and the sum of one step's batches.
+pub fn inner_bytes(model: &Model) -> u64 {
+    let is_adams = |it: &&Tensor| matches!(model.groups()[it.group].optimizer, Optimizer::Local(_, Inner::Adam(_)));
+    2 * size_of::<f32>() as u64 * model.trained().iter().filter(is_adams).map(Tensor::parameters).sum::<u64>()
 }
 
 /// An owner has its shards' states from before and after a step until the seal, and needs room to step the largest.

@@ -14,7 +14,7 @@ pub use choice::{
     ADAMW_FINE_TUNING_RATE, MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners,
     with_owners,
 };
-pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, memory_bytes};
+pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, inner_bytes, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, JobChecker, JobPreparer, Recipe, RecipeError, prepare_jobs_with};

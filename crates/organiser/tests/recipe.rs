@@ -9,7 +9,7 @@ use swarmstep_organiser::{Recipe, RecipeError};
 use swarmstep_protocol::Staleness;
 use swarmstep_tensor::weights::{self, Slots};
 use swarmstep_tensor::{
-    Chunk, Decay, Dtype, Fixed, Lookahead, Moments, Muon, Optimizer, ParameterGroup, Role, Schedule,
+    Chunk, Decay, Dtype, Fixed, LocalSteps, Lookahead, Moments, Muon, Optimizer, ParameterGroup, Role, Schedule,
 };
 
 const SHORTEST: &str = "name = 'test'\nweights = 'first.safetensors'\ntarget_samples = 100\n";
@@ -401,4 +401,41 @@ fn every_export_of_a_run_with_a_frozen_base_begins_a_run_with_that_base() {
     let metadata = HashMap::from([(weights::FIXED_KEY.into(), "[]".into())]);
     let first = load_with(SHORTEST, &safetensors::serialize(views, Some(metadata)).unwrap()).unwrap();
     assert_eq!(load_with(SHORTEST, &exported(&first, Slots::WithoutFixed)).unwrap().charter, first.charter);
+}
+
+#[test]
+fn local_steps_keep_each_tensors_rule_and_bring_defaults_of_their_own() {
+    let text = format!("{SHORTEST}local_steps = 32\nclip_norm = 1\n[optimizer]\nkind = 'muon'\nouter_lr = 0.5");
+    let (charter, plain) = (load_with(&text, &with_matrices()).unwrap().charter, load_muon("", ""));
+    assert_eq!(charter.model.local_steps(), Some(LocalSteps { rate: 0.5, ..LocalSteps::of(32) }));
+    assert_eq!((charter.staleness, charter.model.schedule().warmup_steps), (Staleness::Zero, 4));
+    assert!(LocalSteps::bears(charter.codec) && charter.update_clip_norm().is_none());
+    for tensor in plain.trained() {
+        let [ours, usual] = [&charter.model, &plain].map(|model| group_of(model, &tensor.name));
+        assert_eq!((Role::shown_by(ours, tensor), ours.rate_scale), (Role::shown_by(usual, tensor), usual.rate_scale));
+    }
+    let adamw = load("local_steps = 8").charter.model;
+    assert!(adamw.local_steps().is_some() && adamw.state_values() == adamw.parameters() + adamw.fixed_values());
+}
+
+#[test]
+fn what_cannot_be_had_with_local_steps_is_refused_by_its_line() {
+    for (more, line, words) in [
+        ("local_steps = 1", 4, "between 2 and"),
+        ("local_steps = 64", 3, "the samples of a whole epoch"),
+        ("local_steps = 8\nbatch_size = 16", 3, "the samples of a whole epoch"),
+        ("local_steps = 8\nstaleness = 1", 5, "0 with `local_steps`"),
+        ("local_steps = 8\ncodec = 'rot2-1'", 5, "two bits or more"),
+        ("local_steps = 8\ncodec = 'factored'\noptimizer.kind = 'muon'", 5, "two bits or more"),
+        ("local_steps = 8\noptimizer.kind = 'lamb'", 4, "unless `kind` is"),
+        ("local_steps = 8\noptimizer.kind = 'sgd'", 4, "unless `kind` is"),
+        ("local_steps = 8\noptimizer.lookahead = 1", 5, "left out with"),
+        ("local_steps = 8\noptimizer.cautious = true", 5, "left out with"),
+        ("local_steps = 8\noptimizer.outer_lr = 0", 5, "above 0"),
+        ("local_steps = 8\noptimizer.outer_momentum = 1", 5, "below 1"),
+        ("local_steps = 8\naveraged = ['seen']", 5, "moves once an epoch"),
+        ("optimizer.outer_lr = 1", 4, "unless the run has `local_steps`"),
+    ] {
+        assert_refused(&format!("{SHORTEST}{more}"), &file(&entries()), line, words);
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Checkpoint, Contribution, Loss, Seal, Staleness, Update};
-use swarmstep_tensor::{Lookahead, Model, Moments, Optimizer, ParameterGroup, Tensor};
+use swarmstep_tensor::{Inner, Lookahead, Model, Moments, Optimizer, ParameterGroup, Tensor};
 
 pub fn run(charter: &Charter) -> String {
     let model = &charter.model;
@@ -25,6 +25,7 @@ pub fn run(charter: &Charter) -> String {
         "clip_norm": charter.clauses.clip_norm,
         "batch_size": charter.clauses.batch_size,
         "loss_tolerance": charter.clauses.loss_tolerance,
+        "local_steps": model.local_steps().map(|local| local.steps),
         "tied": model.aliases(),
         "groups": model.groups().iter().filter_map(group).collect::<Value>(),
     })
@@ -55,9 +56,9 @@ fn averaged(model: &Model) -> Value {
 /// The groups of averaged buffers are left out. They come last, so the others keep their indices.
 fn group(group: &ParameterGroup) -> Option<Value> {
     let adam = |rule, Moments { beta1, beta2, epsilon }| json!({"rule": rule, "betas": [beta1, beta2], "eps": epsilon});
-    let mut settings = match group.optimizer {
+    let mut settings = match group.optimizer.inner() {
         Optimizer::Sgd { momentum } => json!({"rule": "sgd", "momentum": momentum}),
-        Optimizer::Flag | Optimizer::Changes | Optimizer::Average(_) => return None,
+        Optimizer::Flag | Optimizer::Changes | Optimizer::Average(_) | Optimizer::Local(..) => return None,
         Optimizer::AdamW(moments) => adam("adamw", moments),
         Optimizer::Lamb(moments) => adam("lamb", moments),
         Optimizer::Muon(muon) | Optimizer::StackedMuon(muon, _) => json!({"rule": "muon", "momentum": muon.momentum}),
@@ -69,6 +70,13 @@ fn group(group: &ParameterGroup) -> Option<Value> {
             settings
         }
     };
+    match group.optimizer {
+        Optimizer::Local(_, Inner::Muon(muon)) => settings["transposed"] = muon.transposed.into(),
+        Optimizer::Local(_, Inner::StackedMuon(muon, matrix)) => {
+            (settings["transposed"], settings["matrix"]) = (muon.transposed.into(), json!(matrix));
+        }
+        _ => {}
+    }
     settings["weight_decay"] = group.weight_decay.into();
     settings["rate_scale"] = group.rate_scale.into();
     Some(settings)

@@ -181,14 +181,15 @@ pub struct Clerk(pub Arc<Desk>);
 
 impl Trainer for Clerk {
     type Gradient = Share;
+    const TAKES_LOCAL_STEPS: bool = true;
 
-    fn compute(&mut self, Batch { epoch: tag, first_sample, seating, state }: Batch) -> (Computed, Share) {
+    fn compute(&mut self, Batch { epoch: tag, first_sample, seating, due_in, state }: Batch) -> (Computed, Share) {
         let (desk, root) = (&self.0, Chunk::root(&state));
         let mut papers = desk.papers();
         // If the node has stepped since it asked, it will ask again with the new state.
         let seal = papers.adopted.as_ref().filter(|seal| seal.state_root() == root && papers.ending.is_none());
         let Some((seal, seating)) = seal.zip(seating) else { return Default::default() };
-        papers.stage = Stage::Offered { turn: Turn::new(&desk.charter, tag, seal, &state), first_sample };
+        papers.stage = Stage::Offered { turn: Turn::new(&desk.charter, tag, seal, &state, due_in), first_sample };
         drop(state);
         papers.rows.iter_mut().for_each(|rows| rows.begin(tag, &seating));
         papers.place = Some((tag, seating));

@@ -10,7 +10,7 @@ use serde_json::json;
 use swarmstep::{Given, Limits};
 use swarmstep_node::visit::Visit;
 use swarmstep_node::{Config, MonthlyCap, Node, disk, find_invitation, look_up};
-use swarmstep_organiser::{Estimate, Job, USUAL_OWNERS, memory_bytes};
+use swarmstep_organiser::{Estimate, Job, USUAL_OWNERS, inner_bytes, memory_bytes};
 use swarmstep_protocol::{Change, Charter, JobText};
 use swarmstep_tensor::{Codec, Hash};
 
@@ -74,6 +74,7 @@ pub fn preview(
             "target": charter.target.0,
             "state_bytes": estimate.state_bytes,
             "memory_bytes": memory_bytes(&charter, USUAL_OWNERS),
+            "inner_bytes": inner_bytes(&charter.model),
             "is_traffic_known": amended.is_some(),
             "epoch_bytes": estimate.mean_bytes(),
             "monthly_bytes": estimate.monthly(estimate.mean_bytes()),

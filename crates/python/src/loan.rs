@@ -119,6 +119,10 @@ impl Gradient for Share {
         if let Self::Held(held) = self { held.buffer_growth() } else { 1.0 }
     }
 
+    fn length(&self) -> Option<f32> {
+        if let Self::Held(held) = self { held.length } else { None }
+    }
+
     fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
         let chunks: Box<dyn Iterator<Item = Vec<f32>> + Send> = match self {
             Self::Own(sum) => Box::new(sum.into_iter()),

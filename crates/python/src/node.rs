@@ -287,14 +287,17 @@ impl PyNode {
 
     /// Says which batches that sum has, each with its loss and weight. No others count. Then calls `download`, which
     /// writes the sum while the node encodes it. If that raises, none of the sum counts.
+    /// For `length`, see [`Gradient::length`](swarmstep_node::Gradient::length).
+    #[pyo3(signature = (batches, download, length=None))]
     fn deliver_sum(
         &self,
         batches: Vec<(Serial, Option<f32>, Option<f64>)>,
         download: Bound<'_, PyAny>,
+        length: Option<f32>,
     ) -> PyResult<()> {
         let outcomes = batches.into_iter().map(|(serial, loss, weight)| Ok((serial, outcome(loss, weight)?)));
         let sums = &self.life()?.desk.sums;
-        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?);
+        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?, length);
         let written = download.call0().map(drop);
         download.py().detach(|| sums.end_delivery(written.is_ok()));
         written
@@ -337,6 +340,13 @@ impl PyNode {
             has_others |= one.contributor != self.life.key;
         }
         has_others.then(|| weight / samples)
+    }
+
+    /// This peer's samples in the turn's epoch, all peers' samples, and the size of the next roster.
+    fn sealed_samples(&self, turn: &Turn) -> (u64, u64, usize) {
+        let all = || turn.seal.update.iter().flat_map(Update::contributions);
+        let own = all().filter(|one| one.contributor == self.life.key).map(|one| one.samples().0).sum();
+        (own, all().map(|one| one.samples().0).sum(), turn.seal.roster.0.len())
     }
 
     /// Says how many rows the data set has. `None` leaves it to the charter.

@@ -46,6 +46,7 @@ struct Account {
 struct Delivery {
     chunks: Option<Receiver<Vec<f32>>>,
     outcomes: HashMap<Serial, Outcome>,
+    length: Option<f32>,
 }
 
 impl Sums {
@@ -77,7 +78,10 @@ impl Sums {
         let mut account = self.account();
         account.announced += 1;
         let batches = vec![Announced { serial: account.announced, computed, state, buffer_growth }];
-        (account.announced, HeldSum { sums: self.clone(), serial: account.announced, batches, chunks: None })
+        (
+            account.announced,
+            HeldSum { sums: self.clone(), serial: account.announced, batches, chunks: None, length: None },
+        )
     }
 
     /// Waits a moment for the node to say which sum a batch belongs to, if to any.
@@ -105,12 +109,12 @@ impl Sums {
 
     /// The sum that was cut has the batches with these `outcomes`. Its values follow, and then
     /// [`end_delivery`](Self::end_delivery) must.
-    pub fn begin_delivery(&self, outcomes: HashMap<Serial, Outcome>) {
+    pub fn begin_delivery(&self, outcomes: HashMap<Serial, Outcome>, length: Option<f32>) {
         let (chunker, chunks) = Chunker::new(&self.charter.model);
         *self.chunker() = Some(chunker);
         self.change(|account| {
             if account.cut.take().is_some() {
-                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes });
+                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes, length });
             }
         });
     }
@@ -144,6 +148,8 @@ pub struct HeldSum {
     serial: Serial,
     batches: Vec<Announced>,
     chunks: Option<Receiver<Vec<f32>>>,
+    /// See [`Gradient::length`](swarmstep_node::Gradient::length).
+    pub length: Option<f32>,
 }
 
 impl HeldSum {
@@ -167,9 +173,9 @@ impl HeldSum {
     pub fn revise(&mut self, announced: &Contribution) -> Option<Contribution> {
         let is_awaited = |account: &mut Account| account.delivered.is_none() && !account.has_ended;
         let waited = self.sums.changed.wait_while(self.sums.account(), is_awaited);
-        let Delivery { chunks, outcomes } =
+        let Delivery { chunks, outcomes, length } =
             waited.unwrap_or_else(PoisonError::into_inner).delivered.take().unwrap_or_default();
-        self.chunks = chunks;
+        (self.chunks, self.length) = (chunks, length);
         let is_as_announced =
             |batch: &Announced| outcomes.get(&batch.serial) == Some(&(batch.computed.loss, batch.computed.weight));
         if self.batches.iter().all(is_as_announced) {

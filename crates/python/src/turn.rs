@@ -1,6 +1,7 @@
 //! A turn: the node's request for one batch, with the state that it must be computed on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use numpy::PyReadwriteArray1;
 use pyo3::exceptions::PyValueError;
@@ -25,6 +26,12 @@ pub struct Turn {
     /// The learning rate of the step that is to use the batch.
     #[pyo3(get)]
     rate: f64,
+    /// That of the step before.
+    #[pyo3(get)]
+    rate_before: f64,
+    /// How long the batch's epoch is forecast to take more.
+    #[pyo3(get)]
+    due_in_s: Option<f64>,
     /// That step's target.
     #[pyo3(get)]
     target: u64,
@@ -49,17 +56,20 @@ pub struct Turn {
 
 impl Turn {
     pub fn last(charter: &Arc<Charter>, seal: &Seal, state: &[Chunk]) -> Self {
-        Self { is_last: true, ..Self::new(charter, seal.epoch.next(), seal, state) }
+        Self { is_last: true, ..Self::new(charter, seal.epoch.next(), seal, state, None) }
     }
 
-    pub fn new(charter: &Arc<Charter>, tag: Epoch, seal: &Seal, state: &[Chunk]) -> Self {
+    pub fn new(charter: &Arc<Charter>, tag: Epoch, seal: &Seal, state: &[Chunk], due_in: Option<Duration>) -> Self {
         let Charter { model, target, clauses, .. } = &*seal.next_charter(charter);
         let fixed_chunks = model.fixed_values().div_ceil(model.chunk_len() as u64) as usize;
+        let number = seal.closed + tag.0.saturating_sub(seal.epoch.0);
         Self {
             tag: tag.0,
             epoch: seal.epoch.0,
             state: seal.state_root().to_string(),
-            rate: model.rate(seal.closed + tag.0.saturating_sub(seal.epoch.0)),
+            rate: model.rate(number),
+            rate_before: model.rate(number.saturating_sub(1)),
+            due_in_s: due_in.map(|it| it.as_secs_f64()),
             target: target.0,
             clip_norm: clauses.clip_norm,
             batch_size: clauses.batch_size,

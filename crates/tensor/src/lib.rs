@@ -36,7 +36,7 @@ pub use dtype::Dtype;
 pub use hash::Hash;
 pub use model::{Fixed, Model, ModelError, StepsBefore, Tensor};
 pub use optimizer::{Lookahead, Moments, Optimizer, ParameterGroup};
-pub use owner::{Feedback, Matrices, Muon, OwnersAdam, Role, Shard, ShardState, StepOrder};
+pub use owner::{Feedback, Inner, LocalSteps, Matrices, Muon, OwnersAdam, Role, Shard, ShardState, StepOrder};
 pub use place::{Kind, Place};
 pub use schedule::{Decay, Schedule};
 pub use state::StepError;

@@ -134,7 +134,7 @@ pub enum ModelError {
     Schedule,
     #[error("the averaged buffers are not laid out after the parameters, each behind its flag")]
     Buffers,
-    #[error("some parameter groups are stepped at the owners, and others at every peer")]
+    #[error("some parameter groups are stepped at the owners or by the trainers, and others not")]
     Mixed,
     #[error("tensor {0:?} is no whole number of its parameter group's matrices")]
     Stack(String),
@@ -171,6 +171,10 @@ impl Model {
     /// The same model, with these frozen parameters and buffers.
     pub fn with_fixed(self, fixed: Vec<Fixed>) -> Self {
         Self::described(Description { fixed, ..self.description })
+    }
+
+    pub(crate) fn with_groups(self, groups: Vec<ParameterGroup>) -> Self {
+        Self::described(Description { groups, ..self.description })
     }
 
     /// The same model, in which each key of `aliases` is one more name for the tensor that its value names.
@@ -241,7 +245,9 @@ impl Model {
             return Err(ModelError::Group(index));
         }
         let is_at_replicas = |it: &ParameterGroup| it.optimizer.takes_gradients() && it.optimizer.feedback().is_none();
-        if self.steps_at_owners() && self.groups().iter().any(is_at_replicas) {
+        let differs =
+            |it: &ParameterGroup| it.optimizer.takes_gradients() && it.optimizer.local_steps() != self.local_steps();
+        if self.steps_at_owners() && self.groups().iter().any(|it| is_at_replicas(it) || differs(it)) {
             return Err(ModelError::Mixed);
         }
         self.schedule().is_valid().then_some(()).ok_or(ModelError::Schedule)

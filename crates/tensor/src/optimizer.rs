@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dtype, Feedback, Muon, OwnersAdam, Tensor};
+use crate::{Dtype, Feedback, Inner, LocalSteps, Muon, OwnersAdam, Tensor};
 
 /// A rule that turns the mean gradient into new parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub enum Optimizer {
     /// Muon on each of the matrices, of so many rows and columns, that a tensor has end to end, as stacked experts do.
     /// Only runs that began at version 3003 or later have it.
     StackedMuon(Muon, [u64; 2]),
+    /// Each trainer takes steps of its own with the inner rule, and owners step along their mean. Since version 3003 too.
+    Local(LocalSteps, Inner),
 }
 
 /// With no `steps` and no caution this is AdamW.
@@ -80,7 +82,7 @@ impl Optimizer {
 
     /// The rows and columns of each matrix that it takes a tensor for.
     pub fn matrix_in(&self, tensor: &Tensor) -> [u64; 2] {
-        match *self {
+        match self.inner() {
             Self::StackedMuon(_, matrix) => matrix,
             _ => tensor.as_matrix(),
         }
@@ -90,6 +92,7 @@ impl Optimizer {
     pub fn feedback(&self) -> Option<Feedback> {
         match *self {
             Self::OwnersAdam(adam) => Some(adam.feedback),
+            Self::Local(local, _) => Some(local.feedback),
             _ => self.muon().map(|muon| muon.feedback),
         }
     }
@@ -98,7 +101,7 @@ impl Optimizer {
     pub fn moments(&self) -> Option<Moments> {
         match *self {
             Self::Sgd { .. } | Self::Flag | Self::Changes | Self::Average(_) => None,
-            Self::Muon(_) | Self::StackedMuon(..) | Self::OwnersAdam(_) => None,
+            Self::Muon(_) | Self::StackedMuon(..) | Self::OwnersAdam(_) | Self::Local(..) => None,
             Self::AdamW(moments) | Self::Lamb(moments) | Self::Lookahead(Lookahead { moments, .. }) => Some(moments),
         }
     }
@@ -112,7 +115,8 @@ impl Optimizer {
             | Self::Average(_)
             | Self::Muon(_)
             | Self::StackedMuon(..)
-            | Self::OwnersAdam(_) => &[],
+            | Self::OwnersAdam(_)
+            | Self::Local(..) => &[],
             Self::Sgd { .. } => &["momentum_buffer"],
             Self::AdamW(_) | Self::Lamb(_) => &["exp_avg", "exp_avg_sq"],
             // Not PyTorch's name, since PyTorch would take the root of a negative value.
@@ -167,6 +171,10 @@ impl ParameterGroup {
                 }
                 Optimizer::Muon(muon) | Optimizer::StackedMuon(muon, _) => muon.is_valid() && is_sent(muon.feedback),
                 Optimizer::OwnersAdam(adam) => are_moments(adam.moments) && is_sent(adam.feedback),
+                Optimizer::Local(local, _) => {
+                    let inner = Self { optimizer: self.optimizer.inner(), ..*self };
+                    local.is_valid() && is_sent(local.feedback) && inner.is_valid(peak_rate)
+                }
             }
     }
 }

@@ -93,6 +93,8 @@ impl Model {
                 Optimizer::Muon(_) | Optimizer::StackedMuon(..) | Optimizer::OwnersAdam(_) => {
                     walk.subtract((rate * group.weight_decay) as f32, self.largest_move(tensor, number), len);
                 }
+                // The trainers have decayed the weights.
+                Optimizer::Local(..) => walk.subtract(0.0, self.largest_move(tensor, number), len),
                 Optimizer::Flag => flag = walk.flag(),
                 Optimizer::Changes => {
                     changes = Some((1..len).map(|_| walk.flag()).collect::<Vec<_>>());

@@ -5,8 +5,9 @@ use proptest::prelude::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swarmstep_tensor::{
-    Chunk, Clip, Codec, Coded, Decay, Dtype, Feedback, Format, Matrices, Model, ModelError, Moments, Muon, Optimizer,
-    OwnersAdam, ParameterGroup, Role, Schedule, Shard, ShardState, Stage, StepError, StepOrder, Tensor, buffers,
+    Chunk, Clip, Codec, Coded, Decay, Dtype, Feedback, Format, LocalSteps, Matrices, Model, ModelError, Moments, Muon,
+    Optimizer, OwnersAdam, ParameterGroup, Role, Schedule, Shard, ShardState, Stage, StepError, StepOrder, Tensor,
+    buffers,
 };
 
 const SCHEDULE: Schedule = Schedule { peak_rate: 0.05, warmup_steps: 3, decay: Decay::None };
@@ -452,4 +453,29 @@ proptest! {
 fn a_model_steps_either_at_its_owners_or_at_every_peer() {
     let groups = vec![small().groups()[0], ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 })];
     assert_eq!(Model::new(vec![Tensor::new("w", &[2, 2], 0)], groups, SCHEDULE).validate(), Err(ModelError::Mixed));
+}
+
+#[test]
+fn under_local_steps_owners_take_nesterovs_step_even_in_the_last_epoch_and_replicas_decay_nothing() {
+    let falling = Schedule { decay: Decay::Linear { steps: 2, final_share: 0.0 }, ..SCHEDULE };
+    let local = LocalSteps { rate: 0.7, momentum: 0.5, ..LocalSteps::of(32) };
+    let model = Model::for_owners(named(&[("h.0.w", &[64, 32]), ("bias", &[7])]), falling);
+    let mut run = Run::new(&model.with_local_steps(local).unwrap(), Format::F32);
+    let (mut velocity, mut expected) = (0.0, 0.0);
+    for moved in [0.01, -0.02, 0.03, 0.02, 0.01] {
+        run.step(&vec![moved; model.parameters() as usize]);
+        velocity = 0.5 * velocity + moved;
+        expected -= 0.7 * (moved + 0.5 * velocity);
+        assert!(run.weights().iter().all(|weight| (weight - expected).abs() < 1e-7), "{moved}");
+    }
+}
+
+#[test]
+fn no_movement_moves_a_weight_much_further_than_local_steps_could() {
+    let model = Model::for_owners(named(&[("h.0.w", &[64, 64])]), Schedule::constant(0.02));
+    let local = LocalSteps { rate: 1.0, momentum: 0.0, ..LocalSteps::of(32) };
+    let mut run = Run::new(&model.with_local_steps(local).unwrap(), Format::F32);
+    run.step(&[1e4; 64 * 64]);
+    let all_in_line = 32.0 * 0.02 / 8.0;
+    assert!(run.weights().iter().all(|weight| (all_in_line..16.1 * all_in_line).contains(&-weight)));
 }

@@ -64,7 +64,8 @@ class FrameworkOptimizer(Optimizer):
         """Warns, unless the run clips just as the program wanted to."""
         clip_norm = self._last_turn.clip_norm
         if not (is_norm and math.isclose(limit, clip_norm or 0.0, rel_tol=1e-6)):
-            rule = f"clips each epoch's mean at {clip_norm:g}" if clip_norm else "does not clip"
+            clipped = "each batch's gradient" if self.run.local_steps else "each epoch's mean"
+            rule = f"clips {clipped} at {clip_norm:g}" if clip_norm else "does not clip"
             warnings.warn(
                 f"clipping one volunteer's batch would bias the result, so it has no effect: the run {rule}, which "
                 "its organiser sets with clip_norm in the TOML file",

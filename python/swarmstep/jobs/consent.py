@@ -42,6 +42,8 @@ class Preview:
     max_monthly_bytes: int | None
     """The cap that the folder remembers, or 0 if that has been lifted."""
     is_closed: bool
+    inner_bytes: int = 0
+    """What local steps need on the model's device, beyond what an epoch's sum would."""
 
 
 def describe(preview: Preview, job: Job) -> None:

@@ -42,7 +42,7 @@ class Trainer:
     ) -> None:
         self._shards, self._rows, self._held_out = shards, job.index.rows, held_out
         self._device = machine.find_device(device)
-        room = machine.room_for_batches(self._device, preview.parameters, preview.memory_bytes)
+        room = machine.room_for_batches(self._device, preview.parameters, preview.memory_bytes, preview.inner_bytes)
         self._model: torch.nn.Module = models.build(models.configure(job.config))
         # An earlier `init` did not check this, and this version of transformers may differ from the organiser's.
         proof.check_objective(self._model, job.index)

@@ -17,7 +17,7 @@ from ..errors import JobError
 from .terminal import first_line, say, size
 
 _BYTES_PER_PARAMETER = 12
-"""Its value, its gradient, and the sum of an epoch's gradients."""
+"""Its value, its gradient, and the sum of an epoch's gradients, or under local steps its momentum."""
 _MARGIN = 0.1
 """The share of what is needed that is kept free too, for the allocator's waste and a backward pass's scratch."""
 _BACKWARD_SLACK = 3
@@ -121,9 +121,9 @@ def is_out_of_memory(error: BaseException) -> bool:
     return has_words or isinstance(error, MemoryError | torch.OutOfMemoryError)
 
 
-def room_for_batches(device: torch.device, parameters: int, peer_bytes: int) -> int:
-    """The memory that the model and the peer will leave on the device. Raises if they do not fit."""
-    host, model_bytes = torch.device("cpu"), parameters * _BYTES_PER_PARAMETER
+def room_for_batches(device: torch.device, parameters: int, peer_bytes: int, more_bytes: int = 0) -> int:
+    """The memory that the model, `more_bytes` beside it and the peer will leave. Raises if they do not fit."""
+    host, model_bytes = torch.device("cpu"), parameters * _BYTES_PER_PARAMETER + more_bytes
     is_apart = device.type in _WITH_OWN_MEMORY
     needs = {host: peer_bytes, device: model_bytes} if is_apart else {host: peer_bytes + model_bytes}
     for place, needed in needs.items():

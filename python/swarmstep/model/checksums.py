@@ -25,6 +25,10 @@ class Checksums:
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         self._tensors = tensors
         self.note_move()
+        self.renew()
+
+    def renew(self) -> None:
+        """They have been written to on purpose."""
         self._first, self._first_on_host = self._current(), b"".join(self._on_host)
 
     def note_move(self) -> None:

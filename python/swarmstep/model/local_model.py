@@ -1,6 +1,7 @@
 """The user's module as this peer's copy of a run's model: loading states into it, and reading its gradients."""
 
 import warnings
+from collections.abc import Iterator, Mapping
 
 import torch
 from torch import nn
@@ -99,6 +100,45 @@ class LocalModel:
         if self.has_stale_frozen:
             self._frozen_sums = Checksums([ours for _, ours in self._frozen] + self._base)
         self._is_loaded, self.has_stale_frozen, self._loaded_kinds = True, False, self._current_kinds()
+
+    def load_trained(self, parameters: _core.Plane) -> None:
+        """Writes only a state's trained parameters."""
+        for tensor, ours in self._trained:
+            self._load_one(parameters, tensor, ours)
+        self._note_writes()
+
+    def trained_memory(self) -> Iterator[tuple[Tensor, torch.device, torch.Tensor | None]]:
+        """Each of the run's trained tensors that is here, with its device, and its memory if that is flat `float32`."""
+        for tensor, ours in self._trained:
+            if pieces := self._pieces.get(tensor.name):
+                yield from ((it.tensor, ours.device, None) for it in pieces)
+            else:
+                is_flat = ours.dtype == torch.float32 and ours.layout == torch.strided and ours.is_contiguous()
+                yield tensor, ours.device, ours.detach().view(-1) if is_flat else None
+
+    def write_trained(self, copies: Mapping[int, torch.Tensor]) -> None:
+        """Writes those that have no such memory, from flat `copies` by their offsets. The others have been written."""
+        for tensor, ours in self._trained if copies else []:
+            if pieces := self._pieces.get(tensor.name):
+                whole = ours.detach().contiguous()
+                for it in pieces:
+                    it.of(whole).copy_(copies[it.tensor.offset].view(it.tensor.shape))
+                ours.detach().copy_(whole)
+            elif tensor.offset in copies:
+                ours.detach().copy_(copies[tensor.offset].view(ours.shape))
+        self._note_writes()
+
+    def _note_writes(self) -> None:
+        self._trained_sums.renew()
+        torch.clear_autocast_cache()
+
+    def has_trained_edits(self) -> bool:
+        """As `is_edited`, for another thread than the loop's."""
+        return bool(self._trained_sums.differ())
+
+    @property
+    def has_batch_norm(self) -> bool:
+        return any(isinstance(it, nn.modules.batchnorm._BatchNorm) for it in self._members.modules)
 
     def is_edited(self) -> bool:
         """Whether a parameter is not what was loaded. This waits for the devices, and the next load mends it."""

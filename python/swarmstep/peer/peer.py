@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 
 from .. import _core
 from ..data import checks
-from ..errors import DataSetError, ModelMismatchError, RunEndedError
+from ..errors import DataSetError, ModelMismatchError, RunEndedError, SwarmstepError
 from .member import Invitation, Member, Settings, checked_weight, count_samples, read
 from .records import Batch, Values
 
@@ -82,6 +82,11 @@ class Peer(Member):
 
         If the gradient is a mean over something else than rows, such as tokens, `weight` is how many there are.
         """
+        if self.run.local_steps:
+            raise SwarmstepError(
+                "this run has local steps, so it takes no gradients: train with swarmstep.Optimizer, which takes those "
+                "steps. A Peer can follow it with skip()"
+            )
         values = np.ascontiguousarray(gradient, dtype=np.float32)
         if values.shape != (self.run.size,):
             raise ModelMismatchError(f"the gradient's shape is {values.shape}, and must be ({self.run.size},)")

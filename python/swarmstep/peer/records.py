@@ -68,6 +68,8 @@ class Run:
     """The rows in each batch of every trainer, if the organiser fixed that at the start. An amendment can change it."""
     loss_tolerance: float | None = None
     """By what share a loss may fail its checks, if the organiser said at the start. An amendment can change it."""
+    local_steps: int | None = None
+    """How many steps of its own each trainer takes in an epoch, if it takes any. `groups` has their settings."""
 
     @property
     def size(self) -> int:

@@ -17,6 +17,7 @@ from .. import _core
 from ..data.checks import RowCheck
 from ..errors import StoppedError, SwarmstepError
 from ..model import devices
+from ..model.own_weights import arithmetic
 from ..peer import signals
 from ..peer.member import Invitation, Settings, count_samples
 from ..peer.records import Batch, Run, Tensor, Values
@@ -53,6 +54,8 @@ class _Offer(NamedTuple):
     turn: _Turn
     weight_per_sample: float | None
     saved: int | None
+    step_rows: float
+    """All ranks' rows in a local step."""
 
 
 class _Need(NamedTuple):
@@ -62,6 +65,8 @@ class _Need(NamedTuple):
     """The one that its model has, unless it must be loaded anyway."""
     has_stale_frozen: bool
     offer: _Offer | None
+    moves: int
+    """See `OwnWeights.moves`."""
 
 
 class _Share(NamedTuple):
@@ -122,6 +127,7 @@ class DistributedOptimizer(Optimizer):
 
     _saved: int | None
     _is_loading: bool
+    _last_tag: int | None = None
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not (dist.is_available() and dist.is_initialized()):
@@ -214,6 +220,7 @@ class DistributedOptimizer(Optimizer):
                 # Even an interrupted rank loads what the others do.
                 if self._is_offered:
                     super()._take_turn(reload)
+                    self._follow_rank_0()
                 else:
                     self._local.restore_buffers()
             if self._is_offered and self._is_loading:
@@ -227,22 +234,54 @@ class DistributedOptimizer(Optimizer):
             turn, weight = super()._await_turn()
             self._next_turn = turn
             facts = _Turn(*(getattr(turn, name) for name in _Turn._fields))
-            offer = _Offer(facts, weight, self._node.saved_before(turn))
-        return _Need(None if reload else self._loaded_state, self._local.has_stale_frozen, offer)
+            offer = _Offer(facts, weight, self._node.saved_before(turn), super()._step_rows())
+        # The own weights of another epoch are about to be given up.
+        is_ahead = self._own is not None and not reload and (offer is None or offer.turn.tag == self._last_tag)
+        moves = self._own.moves if self._own is not None and is_ahead else 0
+        return _Need(None if reload else self._loaded_state, self._local.has_stale_frozen, offer, moves)
 
     def _share_turn(self, needs: list[_Need]) -> None:
         """Gives every rank the turn and the values that it lacks, so that loading them takes no collective call."""
-        turn, self._next_weight, saved = cast(_Offer, needs[0].offer)
+        turn, self._next_weight, saved, self._all_step_rows = cast(_Offer, needs[0].offer)
         parameters, fixed = self._next_turn.take_planes() if self._is_peer else (cast(_core.Plane, None),) * 2
         self._is_loading = any(it.state != turn.state for it in needs)
         if self._is_loading:
             parameters = self._broadcast(parameters, self.run.tensors + self.run.averaged)
             if any(it.has_stale_frozen for it in needs):
                 fixed = self._broadcast(fixed, self.run.fixed)
+        moves = needs[0].moves if needs[0].state == turn.state else 0
+        is_behind = moves > 0 and any((it.state, it.moves) != (turn.state, moves) for it in needs)
+        self._last_tag, self._next_own = turn.tag, (moves, self._broadcast_own() if is_behind else None)
         if not self._is_peer:
             self._next_turn = cast(_core.Turn, turn)
         self._saved = saved
         self._planes, self._is_offered = [(parameters, fixed)], True
+
+    def _broadcast_own(self) -> torch.Tensor:
+        """Only rank 0 takes local steps."""
+
+        def fill(flat: torch.Tensor) -> None:
+            if self._is_peer and self._own is not None:
+                for offset, values in self._own.values.items():
+                    flat[offset : offset + len(values)].copy_(self._own.read(offset))
+
+        dist.broadcast(flat := self._flat(self.run.tensors, fill), 0)
+        return flat
+
+    def _follow_rank_0(self) -> None:
+        (moves, flat), self._next_own = self._next_own, (0, None)
+        if self._is_peer or self._own is None:
+            return
+        with arithmetic():
+            if flat is not None:
+                for offset, values in self._own.find().items():
+                    values.copy_(flat[offset : offset + len(values)])
+                self._own.note_move(moves)
+            elif not moves:
+                self._own.go_back()
+
+    def _step_rows(self) -> float:
+        return self._all_step_rows / dist.get_world_size()
 
     def _await_turn(self) -> tuple[_core.Turn, float | None]:
         return self._next_turn, self._next_weight
@@ -272,7 +311,8 @@ class DistributedOptimizer(Optimizer):
 
         if len(values := self._flat(layout, fill)):
             dist.broadcast(values, 0)
-        return plane if self._is_peer else cast(_core.Plane, _Plane(values))
+        # Under local steps it is kept for the epoch.
+        return plane if self._is_peer else cast(_core.Plane, _Plane(values if self._own is None else values.cpu()))
 
     def _card_to_run_ahead_of(self, needs_results: bool) -> None:
         """Rank 0 must know which ranks' batches are sound."""

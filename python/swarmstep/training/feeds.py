@@ -20,6 +20,9 @@ if TYPE_CHECKING:
 KEPT_ROWS = 64
 """Experiments on a stream have so many of its rows, or a few batches' if that is more."""
 
+Size = Callable[[], int]
+"""Gives the rows of the next batch."""
+
 
 class Loading(TypedDict, total=False):
     """The settings of PyTorch's `DataLoader` that do not choose rows."""
@@ -81,7 +84,7 @@ class DataSet:
         self._check.check(self._rows, np.array(batch.rows))
         return batch
 
-    def batches(self, size: int, limit: int | None, loading: Loading) -> Generator[Drawn, None, None]:
+    def batches(self, size: Size, limit: int | None, loading: Loading) -> Generator[Drawn, None, None]:
         """Workers draw long before the loop gets a batch, but it gets them in the order drawn."""
         if self._loader is None or self._loader[0] != loading:
             self._loader = (
@@ -108,15 +111,15 @@ class _Draws:
 
     def __init__(self, draw: Callable[[int], Batch | None]) -> None:
         self._draw = draw
-        self.begin(1, 0)
+        self.begin(lambda: 1, 0)
 
-    def begin(self, size: int, limit: int | None) -> deque[Batch]:
+    def begin(self, size: Size, limit: int | None) -> deque[Batch]:
         self._size, self._limit = size, limit
         self.waiting: deque[Batch] = deque()
         return self.waiting
 
     def __iter__(self) -> Iterator[list[int]]:
-        for batch in itertools.islice(iter(lambda: self._draw(self._size), None), self._limit):
+        for batch in itertools.islice(iter(lambda: self._draw(self._size()), None), self._limit):
             self.waiting.append(batch)
             yield list(batch.rows)
 
@@ -135,7 +138,7 @@ class Stream:
         self._rows = itertools.chain(first, rest)
         self.examples = Examples(deque(first, maxlen=kept))
 
-    def batches(self, size: int, limit: int | None, _: Loading) -> Generator[Drawn, None, None]:
-        for rows in itertools.islice(iter(lambda: list(itertools.islice(self._rows, size)), []), limit):
+    def batches(self, size: Size, limit: int | None, _: Loading) -> Generator[Drawn, None, None]:
+        for rows in itertools.islice(iter(lambda: list(itertools.islice(self._rows, size())), []), limit):
             self.examples.data.extend(rows)
             yield Drawn(len(rows), self._collate(rows))

@@ -90,15 +90,20 @@ class Learner:
                 optimizer.restore()
 
     def train(self) -> Iterator[Tensor | None]:
-        with closing(self.batches()) as batches:
-            for drawn in batches:
-                yield self.learn(drawn)
+        try:
+            with closing(self.batches()) as batches:
+                for drawn in batches:
+                    yield self.learn(drawn)
+        finally:
+            # This may run in a forked child.
+            if self._optimizer._node.is_open():
+                self._optimizer._show_state()
 
     def batches(self, limit: int | None = None, **loading: "Unpack[Loading]") -> Generator[Drawn, None, None]:
         """Until the run or the stream ends, or `limit` batches. It replaces any earlier one."""
         check_loading(loading)
         optimizer, is_stream = self._optimizer, isinstance(self._feed, Stream)
-        with closing(self._feed.batches(self.batch_size, limit, self._loading | loading)) as batches:
+        with closing(self._feed.batches(self._next_size, limit, self._loading | loading)) as batches:
             while not optimizer.ended:
                 with optimizer._guarded():
                     drawn = next(batches, None)
@@ -110,7 +115,10 @@ class Learner:
     def draw(self) -> Batch | None:
         """Rows for a caller that fetches them itself. `None` once the run has ended."""
         assert isinstance(self._feed, DataSet), "a stream has no rows to draw"
-        return self._feed.draw(self.batch_size)
+        return self._feed.draw(self._next_size())
+
+    def _next_size(self) -> int:
+        return self._optimizer._rows_for(self.batch_size)
 
     def learn(self, drawn: Drawn) -> Tensor | None:
         """Hands in the batch's gradient, and waits for the next turn. Gives its mean loss, unless it was left out."""

@@ -4,8 +4,8 @@ import math
 import warnings
 import weakref
 from collections.abc import Callable, Iterator, Sequence, Sized
-from contextlib import ExitStack, contextmanager
-from typing import TYPE_CHECKING, Any, NoReturn
+from contextlib import ExitStack, contextmanager, nullcontext
+from typing import TYPE_CHECKING, Any, NoReturn, SupportsFloat
 
 import torch
 from torch import nn
@@ -14,13 +14,16 @@ from .. import _core
 from ..data import checks
 from ..errors import LossError, ModelMismatchError
 from ..model.local_model import LocalModel
+from ..model.own_weights import OwnWeights
 from ..peer.member import Invitation, Member, Settings, count_samples
 from ..peer.records import Batch, Run
 from .examples import hash_of
 from .experiments import Terms
 from .feeds import Drawn, Loading
 from .learner import Learner, Passed
+from .local_steps import LocalSteps
 from .objective import Loss, Mean, checked_count
+from .pace import fitted
 from .probe import Collate
 from .sums import Sums
 from .verdict import NO_GRADIENT, Gradient, Verdict, known, number
@@ -48,12 +51,19 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     The constructor returns once `model` has the swarm's state. From then on its parameters change only in `minimize`
     and `restore`. The rule, its settings and the schedule are the run's: `param_groups` only shows them.
+
+    In a run with local steps the model moves on from the swarm's state in mid-epoch. It has that state again whenever
+    you call it or its `state_dict` between batches, and after the loop, `restore` and `close`.
     """
 
     _STEP_DEPTH = 3
     _is_peer = True
     """Whether this process has the node."""
     _passed: Passed | None = None
+    _own: OwnWeights | None = None
+    """In a run with local steps."""
+    _steps: LocalSteps | None = None
+    """The same, in the process that has the node."""
     _is_known_edited = _has_overflowed = False
     _edits_in_a_row = 0
     _counted: tuple[Any, int] | None = (0.0, 0)
@@ -105,6 +115,32 @@ class Optimizer(Member, torch.optim.Optimizer):
             self._local.check_members()
             self._hand_in([])
             self._take_turn(reload=self._is_edited())
+            self._show_state()
+
+    @property
+    def local_steps_taken(self) -> int:
+        """How many steps of its own this peer has taken in the open epoch. Only rank 0 knows."""
+        return 0 if self._steps is None else self._steps.pace.steps
+
+    def report_held_out_loss(self, loss: SupportsFloat) -> None:
+        if self._own is None or not self._own.are_in_model:
+            return super().report_held_out_loss(loss)
+        message = "a held-out loss is not reported, as the model has this peer's own weights: call restore() first"
+        warnings.warn(message, stacklevel=2)
+
+    def _show_state(self) -> None:
+        if self._own is not None:
+            self._own.show_state()
+
+    def _rows_for(self, batch_size: int) -> int:
+        """The size of the next batch. Under local steps it is no larger than a step, if its size changes nothing."""
+        if self._own is None or self._terms.batch_size is not None or self._has_batch_norm:
+            return batch_size
+        return fitted(batch_size, self._step_rows())
+
+    def _step_rows(self) -> float:
+        """This process's rows in a local step."""
+        return math.inf if self._steps is None else self._steps.pace.each
 
     def close(self) -> None:
         """Leaves as `Peer.close` does, and takes its hooks off the model."""
@@ -163,8 +199,11 @@ class Optimizer(Member, torch.optim.Optimizer):
         # Schedulers that cycle the momentum look for this key.
         self.defaults = {"momentum": None}
         self._shown_groups: list[dict[str, object]] = []
-        self._sums = Sums(self._node)
-        self._unhook = weakref.finalize(self, _close_all, self._sums, self._local)
+        if run.local_steps:
+            self._own, self._has_batch_norm = OwnWeights(self._local), self._local.has_batch_norm
+            self._steps = LocalSteps(self._node, run, self._own) if self._is_peer else None
+        self._sums = self._steps or Sums(self._node)
+        self._unhook = weakref.finalize(self, _close_all, self._sums, self._own, self._local)
 
     def _prepare_load(self) -> None:
         # The load may run on another thread, and must take its turn with the loop's work on a card.
@@ -174,7 +213,11 @@ class Optimizer(Member, torch.optim.Optimizer):
         with ExitStack() as stack:
             for enter in self._loops_streams:
                 stack.enter_context(enter())
+            if self._steps is not None:
+                self._steps.give_up("parameters_changed")
             self._local.load(parameters, fixed)
+            if self._own is not None:
+                self._own.note_load(parameters)
 
     def _take_turn(self, reload: bool = False) -> None:
         state, self._is_known_edited = self._loaded_state, False
@@ -185,6 +228,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             # The cache may be this thread's own, and `_load` may run on another.
             torch.clear_autocast_cache()
             self._local.restore_buffers()
+        if self._steps is not None:
+            self._steps.begin_turn(self._last_turn)
         self._show_groups()
         if state != self._loaded_state:
             self._compare_counts()
@@ -193,7 +238,8 @@ class Optimizer(Member, torch.optim.Optimizer):
     def _guarded(self, has_batch: bool = False) -> Iterator[None]:
         """What a batch that raises has made of the buffers never reaches the run."""
         try:
-            yield
+            with self._own.in_use() if has_batch and self._own is not None else nullcontext():
+                yield
         except BaseException as error:
             self._on_failure(error)
             if has_batch and self._turn is not None and self._node.is_open():
@@ -283,7 +329,7 @@ class Optimizer(Member, torch.optim.Optimizer):
                 _tell_of_edit()
             else:
                 self._tell_of_drop(reason)
-        needs_results = needs_results or self._local.reads_buffers or bool(others)
+        needs_results = needs_results or self._local.reads_buffers or bool(others) or self._own is not None
         return device.place if device.is_asynchronous and may_run_ahead and not needs_results else None
 
     def _hand_in(self, batches: Sequence[Batch] | int, gradient: Gradient = NO_GRADIENT, waits: bool = True) -> None:
@@ -352,8 +398,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             group.update(shown)
 
 
-def _close_all(*hooks: Sums | LocalModel) -> None:
-    for one in hooks:
+def _close_all(*hooks: Sums | OwnWeights | LocalModel | None) -> None:
+    for one in filter(None, hooks):
         one.close()
 
 

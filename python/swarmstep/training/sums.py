@@ -2,7 +2,7 @@
 
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from itertools import groupby
 from operator import itemgetter
@@ -19,8 +19,11 @@ BATCHES_AFTER_A_DROP = 16
 """So many are judged before the node is told of them, so that the swarm does not count on a device that has failed."""
 _LEAVING_S = 5.0
 
+Counted = list[tuple[int, float | None, float | None]]
+"""The batches that a sum has, each with its loss and its weight."""
 
-class _Sum:
+
+class Sum:
     """The gradients of one contribution to be, and the batches that the node has assigned to it."""
 
     def __init__(self) -> None:
@@ -29,6 +32,8 @@ class _Sum:
         self.awaited: deque[tuple[int, Verdict]] = deque()
         self.is_torn = False
         """Whether an exception may have left it with a part of a batch."""
+        self.squared_length = 0.0
+        """Under local steps, of the sum that its gradients would have if they were all at right angles."""
 
     @contextmanager
     def adding(self, batch: int, verdict: Verdict) -> Iterator[None]:
@@ -57,7 +62,7 @@ class _Sum:
         self.outcomes = dict.fromkeys(batches, Outcome(drop_reason=reason))
         self.awaited.clear()
         self.tensors.clear()
-        self.is_torn = False
+        self.squared_length, self.is_torn = 0.0, False
 
     def download(self, write: Callable[[int, Values], None]) -> None:
         """Writes the tensors in the run's order. Each is freed as soon as it has been copied."""
@@ -69,16 +74,16 @@ class _Sum:
 class Sums:
     """Keeps each sum until the node cuts it. That may be in mid-batch, so a thread of its own then hands it over."""
 
-    def __init__(self, node: _core.Node) -> None:
+    def __init__(self, node: _core.Node, lock: "threading.RLock | None" = None) -> None:
         self._node = node
-        self._sums: dict[int, _Sum] = {}
+        self._sums: dict[int, Sum] = {}
         self._marks: dict[devices.Device, object] = {}
         """Where each device will have added the last batch."""
         self._wary_batches = 0
         self._failure: Exception | None = None
         self.late_drops: deque[str] = deque()
         """The reasons of batches that were found unsound after the loop had gone on."""
-        self.lock = threading.RLock()
+        self.lock = lock or threading.RLock()
         """Held by whoever uses a sum."""
         self._is_closed = False
         self._thread = threading.Thread(target=self._serve, name="swarmstep-sums", daemon=True)
@@ -113,9 +118,14 @@ class Sums:
             self._sums = {number: it for number, it in self._sums.items() if number in wanted}
             if self._node.cut_sum() not in (None, key):
                 self._deliver()
-            total = self._sums.setdefault(key, _Sum())
-            with total.adding(batch, verdict):
-                self._marks |= {device: device.mark() for device in verdict.parts}
+            self._add(self._sums.setdefault(key, Sum()), batch, verdict)
+
+    def _add(self, total: Sum, batch: int, verdict: Verdict) -> None:
+        with total.adding(batch, verdict):
+            self._mark(verdict.parts)
+
+    def _mark(self, used: Iterable[devices.Device]) -> None:
+        self._marks |= {device: device.mark() for device in used}
 
     def _sum_of(self, batch: int) -> int:
         while True:
@@ -126,7 +136,7 @@ class Sums:
             if has_earlier_cut:
                 self._deliver()
 
-    def _collect(self, total: _Sum, waits: bool) -> None:
+    def _collect(self, total: Sum, waits: bool) -> None:
         while total.awaited and (waits or total.awaited[0][1].is_known()):
             batch, verdict = total.awaited[0]
             total.outcomes[batch] = outcome = verdict.wait()
@@ -151,7 +161,7 @@ class Sums:
         """Gives the node the sum that it has cut, if any. If that fails, none of its batches count."""
         if (key := self._node.cut_sum()) is None:
             return
-        total = self._sums.setdefault(key, _Sum())
+        total = self._sums.setdefault(key, Sum())
         with ExitStack() as stack:
             stack.callback(self._sums.pop, key)
             if total.is_torn:
@@ -163,4 +173,7 @@ class Sums:
                 if outcome.drop_reason:
                     self._node.count_dropped(outcome.drop_reason)
             counted = [(at, it.loss, it.weight) for at, it in total.outcomes.items() if not it.drop_reason]
-            self._node.deliver_sum(counted, lambda: total.download(self._node.write_sum))
+            self._hand_over(total, counted)
+
+    def _hand_over(self, total: Sum, counted: Counted) -> None:
+        self._node.deliver_sum(counted, lambda: total.download(self._node.write_sum))

@@ -56,7 +56,7 @@ class Verdict:
 
     def __init__(self, gradient: Gradient, samples: int, limit: float, is_hashed: bool) -> None:
         parts, scale, loss, weight, is_edited, _, self.fingerprint = gradient
-        self._is_scaled = scale < 1
+        self.samples, self._is_scaled = samples, scale < 1
         self.so_far = Outcome(known(loss), known(weight))
         """What the host knows without the device."""
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
@@ -80,7 +80,7 @@ class Verdict:
         if is_edited is not None:
             is_sound &= ~is_edited
         self._is_left_out = (~is_sound).float()
-        self._factor = scale * (samples if weight is None else weight)
+        self.factor = scale * (samples if weight is None else weight)
         facts = {"is_left_out": self._is_left_out, "peak": peak, "loss": loss, "weight": weight, "edit": is_edited}
         unknown = {name: it.float() for name, it in facts.items() if isinstance(it, Tensor)}
         self._names, self._reading = list(unknown), device.read(torch.stack(list(unknown.values())))
@@ -109,9 +109,9 @@ class Verdict:
 
     def add(self, sums: list[Tensor], gradients: list[Tensor]) -> None:
         """Adds the gradients, times the batch's weight, unless it turns out to be unsound."""
-        if self._reading is None and not isinstance(self._factor, Tensor):
+        if self._reading is None and not isinstance(self.factor, Tensor):
             if self.so_far.drop_reason is None:
-                torch._foreach_add_(devices.for_one_thread(sums), devices.for_one_thread(gradients), alpha=self._factor)
+                torch._foreach_add_(devices.for_one_thread(sums), devices.for_one_thread(gradients), alpha=self.factor)
             return
         # A factor of zero would not keep a NaN out. Plain SGD is an add, and its fused kernel can be told to skip.
         torch._fused_sgd_(
@@ -120,7 +120,7 @@ class Verdict:
             [],
             weight_decay=0.0,
             momentum=0.0,
-            lr=-self._factor,
+            lr=-self.factor,
             dampening=0.0,
             nesterov=False,
             maximize=False,

@@ -59,7 +59,7 @@ impl<'a> Mean<'a> {
             audit.resumed(parent.hash(), indices.start, state)?;
         }
         let norm = || f64::from(joint_length(self.shards.iter().map(|shard| self.length_of(shard))));
-        if clip != self.charter.clauses.clip_norm.map_or(Clip::NONE, |most| Clip::to_norm(most, [norm().powi(2)])) {
+        if clip != self.charter.update_clip_norm().map_or(Clip::NONE, |most| Clip::to_norm(most, [norm().powi(2)])) {
             return Err(Breach::WrongClip(indices.start));
         }
         let share_of_limit = match fault.map(|fault| fault % 3) {

@@ -11,7 +11,7 @@ use super::*;
 pub(crate) const FLAT_OUT: f64 = 1e9;
 
 pub(crate) fn batch(state: &[Chunk], first_sample: u64) -> Batch {
-    Batch { epoch: Default::default(), first_sample, seating: None, state: state.to_vec() }
+    Batch { epoch: Default::default(), first_sample, seating: None, due_in: None, state: state.to_vec() }
 }
 
 /// The contribution of one batch from each of `first_samples` on.

@@ -54,7 +54,8 @@ impl Driver {
             Action::Announce(what) => self.rendezvous.announce(what, self.network.listen_address().port()),
             Action::Compute { epoch, first_sample, state } => {
                 self.is_computing = true;
-                let batch = Batch { epoch, first_sample, seating: self.peer.seating(), state: Vec::new() };
+                let (seating, due_in) = (self.peer.seating(), self.peer.due_in());
+                let batch = Batch { epoch, first_sample, seating, due_in, state: Vec::new() };
                 self.train(training::Task::Compute(batch, weak_pages(&state)));
             }
             Action::Accumulate(accumulator) => self.train(training::Task::Accumulate(accumulator)),

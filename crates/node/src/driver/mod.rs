@@ -92,9 +92,9 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Everything that can be refused is checked before the folder is touched.
-    pub(crate) async fn start(
+    pub(crate) async fn start<T: Trainer>(
         mut config: Config,
-        trainer: Option<impl Trainer>,
+        trainer: Option<T>,
         observer: Box<dyn Observer>,
         counters: Arc<Counters>,
         board: Arc<Board>,
@@ -108,6 +108,9 @@ impl Driver {
             config;
         let charter = signed.charter().clone();
         charter.model.validate().map_err(StartError::Model)?;
+        if trainer.is_some() && charter.model.local_steps().is_some() && !T::TAKES_LOCAL_STEPS {
+            return Err(StartError::LocalSteps);
+        }
         if initial_state.as_ref().is_some_and(|state| Chunk::root(state) != charter.initial_state.root()) {
             return Err(StartError::InitialState);
         }

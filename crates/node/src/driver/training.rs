@@ -94,12 +94,12 @@ fn gather(
     if contribution.spans.is_empty() {
         return reports.send(Ok(Event::Finished { job, output: None }));
     }
-    let buffer_growth = sum.buffer_growth();
+    let (buffer_growth, stated_length) = (sum.buffer_growth(), sum.length());
     let Some((chunks, length)) = timed("encoding", || encode(&charter, counters, &contribution, sum.into_chunks()))
     else {
         return reports.finish_with(job, GATHERING, Err(GatherError::Shape));
     };
-    reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));
+    reports.send(Ok(Event::Measured { job, length: stated_length.unwrap_or(length) * buffer_growth }));
     reports.send(Ok(Event::Finished { job, output: Some(chunks) }));
 }
 

@@ -83,6 +83,11 @@ pub enum Flaw {
     Unequal(String, String),
     #[error("{0:?} is tied to itself, or to a name that is itself tied: tie every other name to the same one")]
     Chain(String),
+    #[error(
+        "an `averaged` buffer moves once an epoch, so with `local_steps` it would lag far behind the weights: leave one of \
+         the two out. Norm layers' statistics need not be listed"
+    )]
+    AveragedUnderLocalSteps,
     #[error("every tensor is frozen or a buffer, so there is nothing to train")]
     NothingToTrain,
     #[error(

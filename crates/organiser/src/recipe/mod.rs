@@ -3,6 +3,7 @@
 mod error;
 mod fingerprint;
 mod job;
+mod local_steps;
 mod muon;
 mod origin;
 mod published;
@@ -78,6 +79,9 @@ struct File {
     // journal/bugs/wrong-01-data-sets-of-different-lengths.md.
     fingerprint: Option<Spanned<PathBuf>>,
     staleness: Option<Spanned<u8>>,
+    // Gains: a fifteenth of the traffic or less for the same samples. Off because it suits only swarms of a few dozen, and
+    // needs a target that many times as large. Turn it on when `init` recommends it. See journal/local-steps.md.
+    local_steps: Option<Spanned<u32>>,
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
     clip_norm: Option<Spanned<f64>>,
@@ -144,9 +148,10 @@ impl Recipe {
             .as_ref()
             .map(|name| fingerprint::read(&folder.join(name.get_ref()), rows).map_err(|flaw| Mistake::at(name, flaw)));
         let fingerprint = fingerprint.transpose()?;
+        let local_steps = local_steps::resolve(&file)?;
         let staleness = match checked(file.staleness.as_ref(), "staleness", "0 or 1", |&epochs| epochs <= 1)? {
-            None => Staleness::default(),
-            Some(0) => Staleness::Zero,
+            None if local_steps.is_none() => Staleness::default(),
+            None | Some(0) => Staleness::Zero,
             Some(_) => Staleness::One,
         };
         let every = checked(file.checkpoint_every.as_ref(), "checkpoint_every", "at least 1", |&epochs| epochs > 0)?;
@@ -178,7 +183,9 @@ impl Recipe {
         job.iter().for_each(|job| job.annotate(&mut weights));
         let origin = origin::Origin::of(&weights, file.job.contains_key("model"));
         file.optimizer.suit(origin, job.as_ref().is_some_and(|job| job.has_shards));
-        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
+        let steps_each = local_steps.map_or(1, |local| local.steps.into());
+        let (schedule, groups) =
+            settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness, steps_each)?;
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
             tensors::sort(&file, &weights, &aliases)?;
@@ -198,7 +205,8 @@ impl Recipe {
             false => lay_out((trained.clone(), groups)),
         };
         // The codec follows from the model's size, and Muon's lookahead from the codec.
-        let codec = codec.unwrap_or_else(|| codec_for(&model));
+        let with_local_steps = |model: Model| local_steps.and_then(|it| model.with_local_steps(it)).unwrap_or(model);
+        let codec = codec.unwrap_or_else(|| codec_for(&with_local_steps(model.clone())));
         if file.optimizer.is_muon() {
             model = with_muon(Feedback::suited_to(staleness.epochs(), codec.format(Stage::Update)))?;
         }
@@ -206,7 +214,7 @@ impl Recipe {
         let resumed = weights.optimizer.as_ref().map(|state| state.steps);
         let start = resume::start(&file, &weights)?;
         let before = StepsBefore { schedule: start.schedule_steps, ..resumed.unwrap_or_default() };
-        let model = model.with_aliases(aliases).with_steps_before(before);
+        let model = with_local_steps(model).with_aliases(aliases).with_steps_before(before);
         model.validate().map_err(|cause| {
             let in_settings = match cause {
                 ModelError::Group(group) => settings::blame_decay(&file.optimizer, &file.group, group),
@@ -256,7 +264,7 @@ impl Recipe {
             },
         };
         // Files of the other kinds are older than this choice, and keep their meaning.
-        if every.is_none() && file.optimizer.is_muon() {
+        if every.is_none() && charter.model.steps_at_owners() {
             charter.checkpoint_every = checkpoint_interval(&volunteers.estimate(&charter));
         }
         if !charter.lets_newcomers_catch_up() {

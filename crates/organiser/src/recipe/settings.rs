@@ -34,6 +34,8 @@ pub(super) struct OptimizerTable {
     // See journal/staleness.md.
     pub lookahead: Option<Spanned<f64>>,
     pub cautious: Option<Spanned<bool>>,
+    pub outer_lr: Option<Spanned<f64>>,
+    pub outer_momentum: Option<Spanned<f64>>,
     // Takes an export's weights without its optimizer's state, so a new run can use another optimizer or other betas.
     // Off so that moments are never dropped unasked. Turn it on when `init` refuses the moments. Its effect on the loss
     // was not measured. See journal/first-weights-and-export.md.
@@ -110,17 +112,18 @@ fn is_amount(value: &f64) -> bool {
     *value == 0.0 || is_positive(value)
 }
 
-fn is_share(value: &f64) -> bool {
+pub(super) fn is_share(value: &f64) -> bool {
     (0.0..1.0).contains(value)
 }
 
 /// The schedule, and the parameter groups: first the one for tensors that no `[[group]]` names, and then those. Muon's
-/// depend on the tensors too, so it has none yet.
+/// depend on the tensors too, so it has none yet. An epoch has `steps_each` steps of the optimizer.
 pub(super) fn resolve(
     optimizer: &OptimizerTable,
     schedule: &ScheduleTable,
     groups: &[Group],
     staleness: Staleness,
+    steps_each: u64,
 ) -> Result<(Schedule, Vec<ParameterGroup>), Mistake> {
     checked(optimizer.lr.as_ref(), "lr", "above 0", is_positive)?;
     let (peak_rate, rest) = (optimizer.peak_rate(), optimizer.group(staleness)?);
@@ -137,7 +140,8 @@ pub(super) fn resolve(
         }));
     }
     let warms_up = optimizer.is_muon() || optimizer.kind == Kind::AdamW && staleness == Staleness::One;
-    let warmup_steps = schedule.warmup_epochs.unwrap_or(if warms_up { schedule.stale_warmup_epochs() } else { 0 });
+    let warmup_steps =
+        schedule.warmup_epochs.unwrap_or(if warms_up { schedule.stale_warmup_epochs(steps_each) } else { 0 });
     Ok((Schedule { peak_rate, warmup_steps, decay: schedule.decay(peak_rate)? }, resolved))
 }
 
@@ -158,6 +162,10 @@ pub(super) fn blame_decay(optimizer: &OptimizerTable, tables: &[Group], group: u
 impl OptimizerTable {
     pub fn is_muon(&self) -> bool {
         self.kind == Kind::Muon
+    }
+
+    pub fn is_adamw(&self) -> bool {
+        self.kind == Kind::AdamW
     }
 
     pub fn peak_rate(&self) -> f64 {
@@ -214,10 +222,11 @@ impl OptimizerTable {
 
 impl ScheduleTable {
     /// No more than a third of the run, if its length is known.
-    fn stale_warmup_epochs(&self) -> u64 {
+    fn stale_warmup_epochs(&self, steps_each: u64) -> u64 {
+        let usual = STALE_WARMUP_EPOCHS.div_ceil(steps_each);
         let stable = self.stable_epochs.as_ref().map_or(0, |epochs| *epochs.get_ref());
         let after = self.decay_epochs.as_ref().map(|epochs| epochs.get_ref().saturating_add(stable));
-        after.map_or(STALE_WARMUP_EPOCHS, |epochs| STALE_WARMUP_EPOCHS.min(epochs / 2))
+        after.map_or(usual, |epochs| usual.min(epochs / 2))
     }
 
     fn decay(&self, peak_rate: f64) -> Result<Decay, Mistake> {

@@ -138,7 +138,7 @@ impl Keeper {
         }
         self.began = (cx.now, 0);
         let (mut clip, has_all) = (Clip::NONE, ready.len() == shards.len());
-        if let Some(max_norm) = cx.charter.clauses.clip_norm {
+        if let Some(max_norm) = cx.charter.update_clip_norm() {
             for parts in ready.iter().filter(|parts| !attempt.lengths.contains_key(&parts.shard)).take(most) {
                 let work = Work::Measure { parts: parts.clone(), less_noise: cx.charter.notes_noise() };
                 self.jobs.insert(cx.run(work), parts.shard);

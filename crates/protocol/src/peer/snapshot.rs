@@ -109,6 +109,11 @@ impl Peer {
         })
     }
 
+    /// How long its epoch is forecast to take more contributions.
+    pub fn due_in(&self) -> Option<Duration> {
+        self.round.as_ref()?.outlook(self.cx.now).within()
+    }
+
     /// The charter with the settings of its round.
     pub fn charter(&self) -> &crate::types::charter::Charter {
         &self.cx.charter
@@ -147,7 +152,7 @@ impl Peer {
                 voters: voters.count() as u32,
                 awaits_backed: self.awaits_backed().then_some(anchor.lasting.epoch),
                 saved_copies: round.copies.filter(|(epoch, _)| Some(*epoch) == saved).map(|(_, copies)| copies),
-                due_in: round.outlook(self.cx.now).within(),
+                due_in: self.due_in(),
             })
         });
         Snapshot {

@@ -85,7 +85,7 @@ impl Role {
     pub fn shown_by(group: ParameterGroup, tensor: &Tensor) -> Option<Self> {
         let matrices = |muon: Muon, each| Some(Self::Matrices(Matrices { transposed: muon.transposed, each }));
         let has_its_rate = |role: &Self| role.group_for(tensor).rate_scale == group.rate_scale;
-        match group.optimizer {
+        match group.optimizer.inner() {
             Optimizer::Muon(muon) => matrices(muon, None),
             Optimizer::StackedMuon(muon, each) => matrices(muon, Some(each)),
             Optimizer::OwnersAdam(_) => {

@@ -27,6 +27,7 @@ impl Averages {
     pub fn lens_for(piece: &Piece) -> [usize; 2] {
         match piece.rule {
             Rule::Adam(_) => [piece.span.len(); 2],
+            Rule::Outer(_) => [piece.span.len(), 0],
             Rule::Muon(muon, rows) => [piece.span.len(), if muon.transposed { rows.width } else { rows.count }],
         }
     }
@@ -44,6 +45,7 @@ impl Averages {
                 values.iter_mut().for_each(|value| *value = value.clamp(-LARGEST_GRADIENT, LARGEST_GRADIENT));
                 match piece.rule {
                     Rule::Adam(adam) => self.adam(adam, values, size, count),
+                    Rule::Outer(local) => local.turn_into_step(values, &mut self.means),
                     Rule::Muon(muon, rows) => self.muon(muon, rows, values, size, threads),
                 }
             },

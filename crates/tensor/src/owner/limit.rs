@@ -15,10 +15,11 @@ impl ParameterGroup {
     /// The root mean square of a full step of one of its tensors, when the schedule's rate is 1.
     pub(super) fn step_unit(&self, tensor: &Tensor) -> f64 {
         let [rows, width] = self.optimizer.matrix_in(tensor);
-        match self.optimizer.muon() {
+        let inner = match self.optimizer.inner().muon() {
             Some(muon) => self.rate_scale / (if muon.transposed { rows } else { width } as f64).sqrt(),
             None => self.rate_scale,
-        }
+        };
+        self.optimizer.local_steps().map_or(inner, |local| inner * local.full_step())
     }
 }
 
@@ -53,8 +54,9 @@ impl Model {
     /// The most that step `number` takes from or adds to one of a tensor's weights, beside their decay.
     pub fn largest_move(&self, tensor: &Tensor, number: u64) -> f32 {
         let group = self.groups()[tensor.group];
-        let within =
-            |feedback: crate::Feedback| largest_move(self.rate(number), group.step_unit(tensor), feedback.limit);
+        let within = |feedback: crate::Feedback| {
+            largest_move(self.highest_rate(number), group.step_unit(tensor), feedback.limit)
+        };
         group.optimizer.feedback().map_or(f32::INFINITY, within)
     }
 
@@ -66,9 +68,9 @@ impl Model {
         wanted: &mut [f32],
         order: &StepOrder,
     ) -> Result<Coded, StepError> {
-        let moves = shard
-            .pieces_in(index, self.chunk_len())
-            .map(|(piece, span)| (span, largest_move(self.rate(order.number), piece.unit, piece.feedback().limit)));
+        let moves = shard.pieces_in(index, self.chunk_len()).map(|(piece, span)| {
+            (span, largest_move(self.highest_rate(order.number), piece.unit, piece.feedback().limit))
+        });
         let clamped = |mut values: Vec<f32>| {
             for (span, most) in moves.clone() {
                 with_widest_vectors(

@@ -7,6 +7,7 @@
 mod defaults;
 mod direction;
 mod limit;
+mod local;
 mod newton_schulz;
 mod role;
 mod settings;
@@ -14,6 +15,7 @@ mod shard;
 mod threads;
 
 use self::direction::Averages;
+pub use self::local::{Inner, LocalSteps};
 pub use self::role::{Matrices, Role};
 pub use self::settings::{Feedback, Muon, OwnersAdam};
 pub use self::shard::Shard;

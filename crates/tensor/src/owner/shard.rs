@@ -9,7 +9,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::direction::Averages;
 use super::newton_schulz;
-use crate::{Feedback, Model, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
+use crate::{Feedback, LocalSteps, Model, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
 
 /// A shard of several matrices is long from this many chunks on.
 const LONG_SHARD_CHUNKS: u64 = 8;
@@ -44,6 +44,7 @@ pub(super) struct Piece {
 pub(super) enum Rule {
     Adam(OwnersAdam),
     Muon(Muon, Rows),
+    Outer(LocalSteps),
 }
 
 /// The rows of a matrix that a piece has values in.
@@ -65,7 +66,7 @@ impl Shard {
     /// About how many nanoseconds [its step](Model::step_shard) takes on one fast core in `f32`. It is at least 1.
     pub fn cost(&self) -> u64 {
         let flops = |piece: &Piece| match piece.rule {
-            Rule::Adam(_) => 0,
+            Rule::Adam(_) | Rule::Outer(_) => 0,
             Rule::Muon(muon, rows) => newton_schulz::flops(rows.count, rows.width, muon.iterations),
         };
         let flops = self.pieces.iter().map(flops).fold(0, u64::saturating_add);
@@ -99,6 +100,7 @@ impl Piece {
         match self.rule {
             Rule::Adam(adam) => adam.feedback,
             Rule::Muon(muon, _) => muon.feedback,
+            Rule::Outer(local) => local.feedback,
         }
     }
 }
@@ -155,6 +157,7 @@ impl Model {
                         let count = (skip + end - start).div_ceil(width) as usize;
                         Rule::Muon(muon, Rows { count, width: width as usize, skip: skip as usize })
                     }
+                    Optimizer::Local(local, _) => Rule::Outer(local),
                     _ => continue,
                 };
                 let span = (start - base) as usize..(end - base) as usize;

@@ -8,7 +8,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Codec, Decay, Hash};
+use swarmstep_tensor::{Codec, Decay, Hash, LocalSteps};
 
 use super::{Charter, Settings, Shape};
 use crate::types::bounded;
@@ -128,6 +128,8 @@ pub enum AmendmentError {
     Target(u64),
     #[error("a `factored` or `fitted` codec is only for a run with Muon")]
     Codec,
+    #[error("local steps need two bits or more on the way down: choose a codec such as rot1-2, rot2-4 or int8")]
+    CodecUnderLocalSteps,
     #[error("the norm to clip to must be a finite number above 0")]
     ClipNorm,
     #[error("checkpoints must be at least 1 epoch apart")]
@@ -151,6 +153,9 @@ impl Change {
             Self::PeakRate(rate) => (rate > 0.0 && charter.model.bears_rate(rate), AmendmentError::Rate),
             Self::Curve { decay, .. } => (decay.is_valid(), AmendmentError::Curve),
             Self::Target(target) => ((1..=most_samples).contains(&target.0), AmendmentError::Target(most_samples)),
+            Self::Codec(codec) if charter.model.local_steps().is_some() => {
+                (LocalSteps::bears(codec), AmendmentError::CodecUnderLocalSteps)
+            }
             Self::Codec(Codec::Fitted { .. }) => (charter.model.steps_at_owners(), AmendmentError::Codec),
             Self::ClipNorm(Some(norm)) => (norm > 0.0 && norm.is_finite(), AmendmentError::ClipNorm),
             Self::CheckpointEvery(epochs) => (epochs > 0, AmendmentError::CheckpointEvery),

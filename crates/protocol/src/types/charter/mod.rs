@@ -191,6 +191,11 @@ impl Charter {
         (0..).zip(update).filter(move |&(index, chunk)| !is_sound(index, chunk)).map(|(index, _)| index)
     }
 
+    /// The norm to which an epoch's mean is clipped. Under local steps the trainers clip their gradients instead.
+    pub fn update_clip_norm(&self) -> Option<f64> {
+        self.clauses.clip_norm.filter(|_| self.model.local_steps().is_none())
+    }
+
     /// How chunk `index` of a gradient travels. Averaged buffers travel exactly: they differ widely in scale, so a
     /// codec's noise would swamp the small ones.
     pub fn codec_of(&self, index: u32) -> Codec {

@@ -39,7 +39,7 @@ impl Charter {
     pub fn notes_noise(&self) -> bool {
         self.speaks_3002()
             && self.model.steps_at_owners()
-            && self.clauses.clip_norm.is_some()
+            && self.update_clip_norm().is_some()
             && self.codec.format(Stage::GroupSum).rotates()
     }
 

@@ -1,0 +1,207 @@
+"""A trainer's steps of its own, in a run that has them. crates/tensor/src/owner/local.rs has the owners' side.
+
+Each contribution is how far the trainer has moved from the epoch's state, times the weight of the batches that it
+names. A second one in an epoch goes on from the first, so their mean is a point on the trainer's path.
+See journal/local-steps.md.
+"""
+
+import bisect
+import math
+import time
+import warnings
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from .. import _core
+from ..model import devices
+from ..model.own_weights import OwnWeights, arithmetic
+from ..peer.records import Run, Values
+from .inner import Rule, rule_for
+from .pace import FEWEST_ROWS, Pace
+from .sums import Counted, Sum, Sums
+from .verdict import Verdict
+
+SHORT_EPOCHS_BEFORE_WARNING = 3
+
+
+class _Moments(NamedTuple):
+    """The first moments as they were after so many of the epoch's samples."""
+
+    samples: int
+    means: dict[int, tuple[Tensor, float]]
+
+
+class _EditedError(Exception):
+    pass
+
+
+class LocalSteps(Sums):
+    """Its sums hold only the averaged buffers. The rest of a contribution is read from the `weights` when it is cut."""
+
+    def __init__(self, node: _core.Node, run: Run, weights: OwnWeights) -> None:
+        self._run, self._weights, self._aim = run, weights, run.local_steps or 1
+        self._tensors = {it.offset: it for it in run.tensors if it.size}
+        self._rules: dict[int, Rule] = {}
+        self._turn: _core.Turn | None = None
+        self.pace = Pace(self._aim, run.target, run.target, 0.0)
+        self._waiting_weight = 0.0
+        """That of the batches which are in the rules, and in no step yet."""
+        self._learnt = 0
+        """The samples of this epoch that the first moments have."""
+        self._is_just_cut = False
+        self._at_cut: _Moments | None = None
+        self._last_batch = self._short_epochs = 0
+        super().__init__(node, weights.lock)
+
+    def begin_turn(self, turn: _core.Turn) -> None:
+        """The model has the turn's state by now, or own weights that began from it."""
+        with self.lock, arithmetic():
+            last, self._turn = self._turn, turn
+            if last is not None and (last.tag, last.state) == (turn.tag, turn.state):
+                return self.pace.plan(turn.due_in_s, time.monotonic())
+            self.give_up("missed_epoch")
+            self._weights.go_back()
+            own, everybodys, peers = self._node.sealed_samples(turn)
+            self._keep_moments_of(own if last is not None and last.tag == turn.epoch else 0)
+            self._warn_of_few_steps()
+            usual = turn.target * (own / everybodys if own else 1 / max(peers, 1))
+            self.pace = Pace(self._aim, turn.target, usual, time.monotonic())
+
+    def give_up(self, reason: str) -> None:
+        """The own weights are about to be lost, so no batch that led to them can count."""
+        with self.lock:
+            self._deliver()
+            for total in self._sums.values():
+                total.drop(reason)
+            self._waiting_weight, self.pace.waiting = 0.0, 0
+
+    def _keep_moments_of(self, sealed: int) -> None:
+        """No batch that has missed its epoch may move a later one."""
+        at_cut, learnt = self._at_cut, self._learnt
+        self._at_cut, self._learnt, self._is_just_cut = None, 0, False
+        for offset, rule in self._rules.items() if sealed != learnt else []:
+            if at_cut is not None and at_cut.samples == sealed:
+                mean, rule.mean_filled = at_cut.means[offset]
+                rule.mean.copy_(mean)
+            else:
+                rule.mean.zero_()
+                rule.mean_filled = 0.0
+
+    def _warn_of_few_steps(self) -> None:
+        is_short = 0 < self.pace.steps < self._aim / 2 and self._last_batch >= 2 * max(FEWEST_ROWS, self.pace.each)
+        self._short_epochs = self._short_epochs + 1 if is_short else 0
+        if self._short_epochs == SHORT_EPOCHS_BEFORE_WARNING:
+            warnings.warn(
+                f"this peer takes only {self.pace.steps} of the run's {self._aim} local steps, which slows the run's "
+                f"learning: its batches should have about {math.ceil(self.pace.each)} rows, not {self._last_batch}",
+                stacklevel=7,
+            )
+
+    def _add(self, total: Sum, batch: int, verdict: Verdict) -> None:
+        used = list(verdict.parts)
+        gradients, verdict.parts = self._split(verdict)
+        with arithmetic(), total.adding(batch, verdict):
+            try:
+                total.squared_length += self._learn(gradients, verdict) ** 2
+                self._mark(used)
+            except BaseException:
+                # Some tensors may have been stepped, and others not.
+                self._rules.clear()
+                self._at_cut, self._waiting_weight = None, 0.0
+                self._weights.note_move()
+                self._weights.go_back()
+                raise
+
+    def _split(self, verdict: Verdict) -> tuple[dict[int, Tensor], dict[devices.Device, list[devices.Part]]]:
+        """The gradient of each tensor that has one, and the buffers' parts. One part may have all of those."""
+        gradients, buffers, offsets, end = {}, [], list(self._tensors), self._run.size
+        for start, values in (part for parts in verdict.parts.values() for part in parts):
+            flat = values.view(-1)
+            for offset in offsets[bisect.bisect_left(offsets, start) : bisect.bisect_left(offsets, start + len(flat))]:
+                gradients[offset] = flat[offset - start :][: self._tensors[offset].size]
+            if start + len(flat) > end:
+                buffers.append((max(start, end), flat[max(end - start, 0) :]))
+        return gradients, devices.grouped(buffers)
+
+    def _learn(self, gradients: dict[int, Tensor], verdict: Verdict) -> float:
+        """Takes in a batch, and steps if it is time. Gives the length of the gradient of its summed loss."""
+        assert self._turn is not None
+        values, length = self._weights.find(), 0.0
+        for offset, tensor in ((offset, it) for offset, it in self._tensors.items() if offset in values):
+            if offset not in self._rules:
+                self._rules[offset] = rule_for(self._run.groups[tensor.group or 0], values[offset], tensor.shape)
+            self._rules[offset].follow(values[offset])
+        if self._is_just_cut:
+            # Most often the epoch closes without this batch.
+            means = {offset: (it.mean.to("cpu", copy=True), it.mean_filled) for offset, it in self._rules.items()}
+            self._at_cut, self._is_just_cut = _Moments(self._learnt, means), False
+        self._learnt, self._last_batch = self._learnt + verdict.samples, verdict.samples
+        if gradients:
+            factor, weight = float(verdict.factor), verdict.so_far.weight or verdict.samples
+            length = factor * _length(list(gradients.values()))
+            if self._turn.clip_norm is not None:
+                factor *= min(self._turn.clip_norm / (length / weight + 1e-6), 1.0)
+            for offset, rule in self._rules.items():
+                if not self._waiting_weight:
+                    rule.begin()
+                if offset in gradients:
+                    rule.add(gradients[offset].to(rule.mean.device), factor)
+            self._waiting_weight += weight
+        if self.pace.add(verdict.samples) and self._waiting_weight:
+            for offset, rule in self._rules.items():
+                values[offset].sub_(rule.step(values[offset], self._rate(), self._waiting_weight, is_taken=True))
+            self._weights.note_move()
+            self.pace.note_step()
+            self._waiting_weight = 0.0
+        return length
+
+    def _rate(self) -> float:
+        assert self._turn is not None
+        return self._turn.rate_before + self.pace.progress * (self._turn.rate - self._turn.rate_before)
+
+    def _hand_over(self, total: Sum, counted: Counted) -> None:
+        weight = sum(it or 0.0 for _, _, it in counted)
+        self._is_just_cut = True
+
+        def download() -> None:
+            for offset, position in self._positions() if weight else []:
+                devices.at(position.device).download([(offset, position)], write)
+            total.download(self._node.write_sum)
+            if self._weights.are_edited():
+                raise _EditedError
+
+        def write(offset: int, values: Values) -> None:
+            state = torch.empty(len(values), dtype=torch.float32, device="cpu")
+            self._weights.state.read(offset, state.numpy())
+            self._node.write_sum(offset, state.sub_(torch.from_numpy(values)).mul_(weight).numpy())
+
+        with arithmetic():
+            try:
+                if self._weights.are_edited():
+                    self._node.deliver_sum([], lambda: None)
+                    raise _EditedError
+                self._node.deliver_sum(counted, download, math.sqrt(total.squared_length))
+            except _EditedError:
+                for _ in counted:
+                    self._node.count_dropped("parameters_changed")
+
+    def _positions(self) -> Iterator[devices.Part]:
+        """Where each tensor has got to. The batches that wait for a step make a part of one, on a copy.
+
+        The model may be in mid-batch, and a contribution must have every batch that it names.
+        """
+        rate = self._rate() * min(self.pace.waiting / self.pace.each, 1.0)
+        for offset, rule in self._rules.items():
+            values = self._weights.read(offset)
+            if self._waiting_weight:
+                values = values.to(rule.mean.device)
+                values = values - rule.step(values, rate, self._waiting_weight, is_taken=False)
+            yield offset, values
+
+
+def _length(tensors: list[Tensor]) -> float:
+    norms = torch._foreach_norm(tensors)
+    return float(torch.stack([it.to(norms[0].device) for it in norms]).cpu().double().norm())

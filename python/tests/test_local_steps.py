@@ -1,0 +1,267 @@
+"""A run with local steps takes the steps of a plain reference, and its users see only the swarm's states."""
+
+import copy
+import math
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from itertools import islice
+
+import numpy as np
+import pytest
+import swarmstep
+import torch
+from local_reference import (
+    BATCH,
+    KEYS,
+    ROWS,
+    STEPS,
+    TARGET,
+    TEXT,
+    Record,
+    assert_is_the_reference,
+    fix_the_pace,
+    network,
+    tables,
+    tokens_loss,
+)
+from runs import command, wait_until
+from safetensors.torch import load_file
+from swarmstep.training import inner
+from swarmstep.training.objective import is_experimenting
+from swarmstep.training.pace import Pace, fitted
+from torch import nn
+
+pytestmark = pytest.mark.filterwarnings("error:.*(restored|dropped|not reported)")
+
+
+@pytest.fixture(autouse=True)
+def seeded():
+    torch.manual_seed(0)
+
+
+def alone(office, model=None, kind="muon", **keys):
+    office.init(model := model or network(), tables(kind), **KEYS | keys)
+    return Record(office.first(model), model)
+
+
+def are_equal(model, state):
+    return all(torch.equal(it, state[name]) for name, it in model.named_parameters())
+
+
+@pytest.mark.parametrize("kind", ["muon", "adamw"])
+def test_one_peer_takes_the_references_steps(office, monkeypatch, kind):
+    fix_the_pace(monkeypatch)
+    (record := alone(office, kind=kind)).train(6)
+    assert_is_the_reference([record])
+
+
+def test_an_epoch_that_ends_in_mid_step_has_all_its_batches(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    (record := alone(office, target_samples=TARGET + BATCH)).train(5)
+    assert {seal.samples for seal in assert_is_the_reference([record])} >= {TARGET + BATCH}
+
+
+def test_uneven_peers_with_second_cuts_and_missed_epochs_take_the_references_steps(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    office.init(model := network(), tables(outer_momentum=0), **KEYS | {"target_samples": 96})
+    records = [Record(first := office.first(model), model)]
+    for name in "ab":
+        records.append(Record(office.join(name, first.address, model := network()), model))
+    done, chance = threading.Event(), np.random.default_rng(0)
+
+    def is_varied():
+        seals = [seal for it in records for seal in list(it.seals.values())]
+        has_top_up = any(len({it.peer for it in seal.contributions}) < len(seal.contributions) for seal in seals)
+        has_missed = any(
+            tag in it.seals and all(one.peer != it.optimizer.key for one in it.seals[tag].contributions)
+            for it in records
+            for tag in list(it.batches)
+        )
+        return has_top_up and has_missed and first.epoch > 8
+
+    def train(record, pause_s):
+        def between():
+            # A peer that stalls now and then makes the others top up.
+            time.sleep(2.5 if record is records[2] and chance.random() < 0.1 else pause_s)
+            if done.is_set():
+                raise StopIteration
+
+        with suppress(StopIteration, swarmstep.StoppedError):
+            record.train(math.inf, between)
+
+    with ThreadPoolExecutor() as pool:
+        work = [pool.submit(train, *it) for it in zip(records, [0.05, 0.1, 0.02], strict=True)]
+        try:
+            wait_until(lambda: is_varied() or any(it.done() for it in work))
+            # What they do later is left out.
+            last = first.epoch
+        finally:
+            done.set()
+            for it in records:
+                it.optimizer.close()
+    for it, record in zip(work, records, strict=True):
+        it.result()
+        record.states = {epoch: state for epoch, state in record.states.items() if epoch <= last}
+    assert_is_the_reference(records, outer_momentum=0)
+
+
+def test_whoever_calls_or_saves_the_model_in_mid_epoch_gets_the_swarms_state_and_training_goes_on(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    record, looks = alone(office), []
+    model, optimizer = record.model, record.optimizer
+
+    def look():
+        state = record.states[optimizer.epoch]
+        if are_equal(model, state):
+            return
+        looks.append(len(looks) % 5)
+        with torch.inference_mode(), torch.autocast("cpu"):
+            [lambda: model(TEXT[:2]), model.state_dict, lambda: model[0](TEXT), model[3].state_dict, optimizer.restore][
+                looks[-1]
+            ]()
+        assert are_equal(model, state)
+        optimizer.report_held_out_loss(1.0)
+
+    record.train(4, look)
+    assert len(looks) > 10
+    assert_is_the_reference([record])
+
+
+def test_a_loop_that_ends_in_mid_epoch_leaves_the_swarms_state_and_the_next_goes_on(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    (record := alone(office)).note_state()
+    while record.optimizer.epoch < 3:
+        for _ in islice(record.optimizer.minimize(record.loss, ROWS, BATCH), 3):
+            record.note_state()
+        assert are_equal(record.model, record.states[record.optimizer.epoch])
+    assert_is_the_reference([record])
+    loop = record.optimizer.minimize(record.loss, ROWS, BATCH)
+    while record.optimizer.local_steps_taken < 2:
+        next(loop)
+        record.note_state()
+    assert not are_equal(record.model, record.states[record.optimizer.epoch])
+    with pytest.warns(UserWarning, match="not reported"):
+        record.optimizer.report_held_out_loss(1.0)
+    record.optimizer.close()
+    assert are_equal(record.model, record.states[record.optimizer.epoch])
+    assert not nn.modules.module._global_forward_pre_hooks and not record.model._state_dict_pre_hooks
+
+
+def test_an_edit_costs_the_epochs_steps_so_far_and_never_reaches_the_run(office):
+    record = alone(office)
+    optimizer, before = record.optimizer, record.model[1].weight.detach().clone()
+    with pytest.warns(UserWarning, match="restored"):
+        for number, _ in enumerate(optimizer.minimize(tokens_loss, ROWS, BATCH)):
+            if number == 4:
+                record.model[1].weight.data += 100
+            if optimizer.epoch:
+                break
+    assert (record.model[1].weight - before).abs().max() < 1
+    assert optimizer.status()["drop_reasons"]["parameters_changed"] == 6
+    assert (number + 1 - 6) * BATCH >= optimizer.seals()[-1].samples >= TARGET
+
+
+def test_a_step_that_is_interrupted_is_taken_back_with_its_epochs_batches(office, monkeypatch):
+    record, calls, whole = alone(office), [], inner.orthogonalised
+    record.note_state()
+
+    def failing(matrices):
+        calls.append(None)
+        if len(calls) == 6:
+            raise KeyboardInterrupt
+        return whole(matrices)
+
+    monkeypatch.setattr(inner, "orthogonalised", failing)
+    with pytest.raises(KeyboardInterrupt):
+        record.train(1)
+    assert are_equal(record.model, record.states[0])
+    fix_the_pace(monkeypatch)
+    record.train(1)
+    assert {row for rows in record.batches[1] for row in rows} >= set(
+        record.optimizer.rows_of(at for it in record.seals[1].contributions for at in it.ids)
+    )
+
+
+def test_a_narrow_model_loses_no_small_step(office, monkeypatch):
+    """In bfloat16 every one of these steps would be rounded away."""
+    office.init(model := network(), "[optimizer]\nlr = 1e-5\nouter_lr = 1\nouter_momentum = 0\n", **KEYS)
+    before, optimizer = model[0].weight.detach().clone(), office.first(model.bfloat16())
+    for _ in optimizer.minimize(tokens_loss, ROWS, BATCH):
+        if optimizer.epoch:
+            break
+    model.float()
+    optimizer.restore()
+    assert 0.5e-5 < (model[0].weight - before).abs().mean() < 1.1e-5 * STEPS
+
+
+def test_a_scaled_loss_an_adapter_and_weights_in_another_order_take_the_references_steps(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    model = network()
+    model[0].requires_grad_(False)
+    model[1].weight.data = model[1].weight.data.T.contiguous().T
+    (record := alone(office, model)).note_state()
+    for _ in record.optimizer.minimize(record.loss, ROWS, BATCH, loss_scale=1024):
+        record.note_state()
+        if record.optimizer.epoch == 4:
+            break
+    assert_is_the_reference([record])
+
+
+def test_norm_layers_statistics_are_averaged_and_their_batches_stay_whole(office):
+    data, sizes = 3 + 2 * torch.randn(4096, 4), set()
+    model = nn.Sequential(nn.BatchNorm1d(4), nn.Linear(4, 1))
+
+    def loss(model, batch):
+        sizes.add(0 if is_experimenting() else len(batch))
+        return model(batch).square().mean(), len(batch)
+
+    optimizer = alone(office, model, target_samples=256, local_steps=32).optimizer
+    with pytest.warns(UserWarning, match="takes only . of the run's 32 local steps"):
+        for _ in optimizer.minimize(loss, data, 32):
+            if optimizer.epoch == 6:
+                break
+    assert sizes == {0, 32}
+    assert model[0].running_mean.tolist() == pytest.approx([3] * 4, abs=0.3)
+
+
+def test_a_batch_that_is_larger_than_a_step_is_made_smaller(office):
+    optimizer, taken = alone(office, target_samples=128, local_steps=16).optimizer, []
+    for _ in optimizer.minimize(tokens_loss, ROWS, 64):
+        taken.append(optimizer.local_steps_taken)
+        if optimizer.epoch == 2:
+            break
+    assert 14 <= max(taken) <= 18
+
+
+@pytest.mark.parametrize("speed", [3, 40, 900])
+@pytest.mark.parametrize("guess", [0.1, 1, 6])
+def test_a_trainer_of_any_speed_takes_about_the_runs_steps_whatever_it_did_before(speed, guess):
+    pace, now_s, epoch_s = Pace(32, 10**6, guess * speed * 100, 0.0), 0.0, 100
+    while now_s < epoch_s:
+        pace.plan(epoch_s - now_s + 3, now_s)
+        rows = fitted(16, pace.each)
+        now_s += rows / speed
+        if pace.add(rows):
+            pace.note_step()
+    assert 29 <= pace.steps <= 35
+
+
+def test_a_peer_with_gradients_of_its_own_is_refused_and_may_follow(office):
+    office.init(network(), tables(), **KEYS)
+    with pytest.raises(swarmstep.SwarmstepError, match="has local steps"):
+        (peer := office.first()).step(np.ones(peer.run.size), 4)
+    assert len(peer.skip()) == peer.run.size
+
+
+def test_amendments_reach_the_trainers_and_an_export_is_the_swarms_state(office):
+    record = alone(office, checkpoint_every=1)
+    with pytest.raises(AssertionError, match="two bits or more"):
+        command("amend", "--dir", office.dir, "--peer", record.optimizer.address, "--yes", "--codec", "factored")
+    record.train(2)
+    state = copy.deepcopy(record.model.state_dict())
+    next(islice(loop := record.optimizer.minimize(tokens_loss, ROWS, BATCH), 3, None))
+    command("export", out := office.folder / "out.safetensors", "--dir", office.first_folder, "--newest")
+    assert all(torch.equal(it, state[name]) for name, it in load_file(out).items())
+    loop.close()
