@@ -38,7 +38,7 @@ class OwnWeights:
         self._all_moves, self._is_in_use = 0, False
         self._members = set(map(id, local.model.parameters()))
         owners = [it for it in local.model.modules() if next(it.parameters(), None) is not None]
-        self._hooks = [it.register_state_dict_pre_hook(_before_use) for it in owners]
+        self._hooks = [it.register_state_dict_pre_hook(_before_use) for it in owners]  # type: ignore[no-untyped-call]
         self._forward_hook: RemovableHandle | None = None
 
     def close(self) -> None:

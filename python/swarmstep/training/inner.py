@@ -98,7 +98,7 @@ def orthogonalised(matrices: Tensor) -> Tensor:
     """A stack of matrices with all their singular values made about 1."""
     if matrices.size(1) > matrices.size(2):
         return orthogonalised(matrices.mT).mT
-    wide = matrices / (torch.linalg.vector_norm(matrices, dim=(1, 2), keepdim=True) + 1e-30)
+    wide: Tensor = matrices / (torch.linalg.vector_norm(matrices, dim=(1, 2), keepdim=True) + 1e-30)
     if wide.is_cuda and torch.cuda.get_device_capability(wide.device) >= (8, 0):
         wide = wide.bfloat16()
     first, second, third = NEWTON_SCHULZ

@@ -67,6 +67,7 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
         padding_optimizer: weighted(rng, &[(3, PaddingOptimizer::Sgd), (1, PaddingOptimizer::AdamW)]),
         padding_width: None,
         clip_norm: None,
+        local_steps: None,
         checkpoint_every: rng.random_range(1..=6),
         codec: Codec::F32,
         staleness: rng.random_range(0..=1),

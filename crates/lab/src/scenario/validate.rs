@@ -62,6 +62,11 @@ impl Scenario {
         top.within("run.checkpoint_every", self.run.checkpoint_every as f64, COUNT)?;
         top.within("run.clip_norm", self.run.clip_norm, 1e-9..=1e9)?;
         top.require(self.run.staleness <= 1, "run.staleness", "must be 0 or 1")?;
+        top.within("run.local_steps", self.run.local_steps.map(f64::from), 2.0..=LocalSteps::MAX_STEPS.into())?;
+        let has_rule = matches!(self.run.padding_optimizer, PaddingOptimizer::AdamW | PaddingOptimizer::Muon);
+        let can_step = has_rule && self.run.staleness == 0 && LocalSteps::bears(self.run.codec);
+        let needs = "needs AdamW or Muon, staleness 0, and a codec with two bits or more on the way down";
+        top.require(self.run.local_steps.is_none() || can_step, "run.local_steps", needs)?;
         top.require(!self.classes.is_empty(), "class", "must be given at least once")?;
 
         let mut enrolled = 0usize;
