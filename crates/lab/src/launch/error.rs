@@ -39,6 +39,8 @@ pub enum LaunchError {
     /// The lab cannot do this to a real process.
     #[error("`{0}` can only be played in the simulator: use `swarmstep lab sim`")]
     NeedsSimulator(Deed),
+    #[error("the stand-in takes no local steps: play this scenario with `lab sim`")]
+    LocalSteps,
     /// Ctrl-C, or SIGTERM.
     #[error("interrupted; every peer is stopped, and the record so far is in {}", .0.display())]
     Interrupted(PathBuf),

@@ -78,6 +78,9 @@ pub struct Finished {
 }
 
 fn check_deeds(scenario: &Scenario) -> Result<(), LaunchError> {
+    if scenario.run.local_steps.is_some() {
+        return Err(LaunchError::LocalSteps);
+    }
     let mut deeds = scenario.events.iter().map(|event| event.deed);
     deeds.find(|deed| deed.is_only_simulated()).map_or(Ok(()), |deed| Err(LaunchError::NeedsSimulator(deed)))
 }

@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Class, Deed, Event, Pick, Run, Scenario};
+use swarmstep_tensor::LocalSteps;
+
+use super::{Class, Deed, Event, PaddingOptimizer, Pick, Run, Scenario};
 
 const ENROLLED_MAX: usize = 1_000_000;
 /// About thirty years, so that sums of times cannot overflow.
