@@ -28,6 +28,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | entry | about |
 | --- | --- |
 | [owners-optimizer](owners-optimizer.md) | Muon at the owners: shards of real models, its speed, the limit on a step, and its defaults |
+| [local-steps](local-steps.md) | trainers that take steps of their own, so that a capped home can take part |
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
 | [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |

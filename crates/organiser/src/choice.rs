@@ -1,12 +1,14 @@
-//! What `init` chooses or recommends for a run of some size: its codec, its optimizer and its checkpoints' interval.
+//! What `init` chooses or recommends for a run of some size: its codec, its optimizer, its local steps and its checkpoints'
+//! interval.
 
 use std::time::Duration;
 
 pub use swarmstep_protocol::MAX_DAILY_WRITES;
-use swarmstep_tensor::{Bits, Codec, Model};
+use swarmstep_protocol::{Charter, Samples, Staleness};
+use swarmstep_tensor::{Bits, Codec, LocalSteps, Model};
 
-use crate::Estimate;
 use crate::recipe::DEFAULT_CHECKPOINT_EVERY;
+use crate::{Estimate, Volunteers};
 
 /// From the exact to the coarsest that kept every run's loss within 2% of it (journal/codec-quality.md).
 const LADDER: [Codec; 4] = [
@@ -22,6 +24,15 @@ const SHORT_EPOCH: Duration = Duration::from_secs(10);
 
 /// See journal/rates-for-trained-weights.md.
 pub const ADAMW_FINE_TUNING_RATE: f64 = 1e-4;
+
+/// With more trainers, local steps learn far less from the same samples. See journal/local-steps.md.
+pub const MOST_LOCAL_TRAINERS: u64 = 16;
+/// The numbers of local steps that `init` recommends. Fewer learn more.
+const LOCAL_STEP_COUNTS: [u32; 4] = [16, 32, 64, 128];
+/// Local steps cost some samples, so links alone call for them only if trainers would compute for less of their time.
+const LOW_COMPUTING_SHARE: f64 = 0.5;
+/// More local steps are not worth what they would add to this.
+const HIGH_COMPUTING_SHARE: f64 = 0.9;
 
 /// A swarm may be this many times as fast as its estimate.
 const PACE_SLACK: f64 = 1.25;
@@ -64,6 +75,39 @@ pub fn recommends_owners(model: &Model) -> bool {
 pub fn checkpoint_interval(estimate: &Estimate) -> u64 {
     let mut intervals = (DEFAULT_CHECKPOINT_EVERY..MAX_CHECKPOINT_EVERY).step_by(10);
     intervals.find(|&every| spares_disks(estimate, every)).unwrap_or(MAX_CHECKPOINT_EVERY)
+}
+
+/// The same for a run. An epoch of local steps has the work of that many others, which should be saved as soon.
+pub fn checkpoint_interval_of(charter: &Charter, volunteers: &Volunteers) -> u64 {
+    let steps = charter.model.local_steps().map_or(1, |local| local.steps);
+    checkpoint_interval(&volunteers.estimate(charter)).div_ceil(steps.into())
+}
+
+/// The same run with the fewest local steps that will do, if it can have them and its volunteers' caps or links call for
+/// them. Each step has the samples of one of its epochs.
+pub fn local_steps_for(charter: &Charter, volunteers: &Volunteers) -> Option<Charter> {
+    let will_do = |run: &Charter, least_share: f64| {
+        let estimate = volunteers.estimate(run);
+        let bytes = volunteers.trainers.map_or(estimate.mean_bytes(), |trainers| estimate.busiest_bytes(trainers));
+        volunteers.monthly_bytes.is_none_or(|budget| volunteers.monthly(&estimate, bytes) <= budget)
+            && volunteers.computing_share(run).is_none_or(|share| share >= least_share)
+    };
+    let can_have_them = charter.model.local_steps().is_none() && charter.clauses.listed_buffers.is_empty();
+    if !can_have_them || will_do(charter, LOW_COMPUTING_SHARE) {
+        return None;
+    }
+    let with = |steps: u32| {
+        let target = Samples(charter.target.0.checked_mul(steps.into())?);
+        let model = with_owners(&charter.model).with_local_steps(LocalSteps::of(steps))?;
+        let run = Charter { model, target, staleness: Staleness::Zero, codec: FOR_LOCAL_STEPS, ..charter.clone() };
+        let has_rows =
+            target <= Charter::MAX_TARGET && run.rows.is_none_or(|rows| rows >= Charter::fewest_rows(target));
+        has_rows.then(|| Charter { checkpoint_every: checkpoint_interval_of(&run, volunteers), ..run })
+    };
+    let runs = LOCAL_STEP_COUNTS.into_iter().filter_map(with);
+    // Without their speed, nothing tells one count from another.
+    let is_enough = |run: &Charter| volunteers.samples_per_s.is_none() || will_do(run, HIGH_COMPUTING_SHARE);
+    runs.clone().find(is_enough).or(runs.last())
 }
 
 fn spares_disks(estimate: &Estimate, checkpoint_every: u64) -> bool {

@@ -44,6 +44,10 @@ pub struct Volunteers {
     pub monthly_bytes: Option<u64>,
     /// How fast all who are online compute together.
     pub samples_per_s: Option<f64>,
+    /// How many of them train at once.
+    pub trainers: Option<u64>,
+    /// For how long each is online, if not around the clock.
+    pub hours_per_day: Option<f64>,
 }
 
 impl Volunteers {
@@ -56,12 +60,32 @@ impl Volunteers {
         Estimate { epoch, ..links }
     }
 
+    fn online_share(&self) -> f64 {
+        self.hours_per_day.map_or(1.0, |hours| hours / 24.0)
+    }
+
+    /// What whoever is off for part of each day moves in a month to catch up, and to help as many others do so.
+    fn catch_up_bytes(&self, estimate: &Estimate) -> u64 {
+        if self.online_share() < 1.0 { 2 * estimate.state_bytes * MONTH.div_duration_f64(DAY) as u64 } else { 0 }
+    }
+
+    /// A month's traffic of a volunteer who moves so many `bytes` in each epoch of their hours.
+    pub fn monthly(&self, estimate: &Estimate, bytes: u64) -> u64 {
+        (estimate.monthly(bytes) as f64 * self.online_share()) as u64 + self.catch_up_bytes(estimate)
+    }
+
+    /// The share of their time in which trainers compute, if their speed is known.
+    pub fn computing_share(&self, charter: &Charter) -> Option<f64> {
+        Some(charter.target.0 as f64 / self.samples_per_s? / self.estimate(charter).epoch.as_secs_f64())
+    }
+
     /// The seconds of computing that an epoch must take to keep the mean volunteer within their monthly traffic. It is 0
-    /// if the links see to that by themselves.
+    /// if the links see to that by themselves, and infinite if catching up takes all of it.
     pub fn least_computing_s(&self, charter: &Charter) -> f64 {
         let links = Estimate::of(&charter.model, charter.codec);
-        let months = self.monthly_bytes.map_or(0.0, |budget| links.mean_bytes() as f64 / budget as f64);
-        let (needed_s, links_s) = (months * MONTH.as_secs_f64(), links.epoch.as_secs_f64());
+        let left = self.monthly_bytes.map(|budget| budget.saturating_sub(self.catch_up_bytes(&links)));
+        let months = left.map_or(0.0, |budget| links.mean_bytes() as f64 / budget as f64);
+        let (needed_s, links_s) = (months * MONTH.as_secs_f64() * self.online_share(), links.epoch.as_secs_f64());
         match charter.staleness.epochs() {
             _ if needed_s <= links_s => 0.0,
             0 => needed_s - links_s,
@@ -82,7 +106,8 @@ impl Estimate {
         let sealing = MESSAGES + Duration::from_secs_f64(upload_s + decide_s + step_s);
         let spreading = Duration::from_secs_f64(update / SERVING_BYTES_PER_S);
         Self {
-            epoch: sealing.max(spreading),
+            // Nobody takes a local step before they have the whole update.
+            epoch: if model.local_steps().is_some() { sealing + spreading } else { sealing.max(spreading) },
             own_bytes: (contribution + update) as u64,
             state_bytes: model.state_values() * size_of::<f32>() as u64,
             update_bytes: update as u64,
@@ -93,6 +118,11 @@ impl Estimate {
     /// every update.
     pub fn mean_bytes(&self) -> u64 {
         2 * self.own_bytes
+    }
+
+    /// Up and down together, for the best connected of so many trainers in one group. It may own much of the model.
+    pub fn busiest_bytes(&self, trainers: u64) -> u64 {
+        self.mean_bytes().max(self.own_bytes * trainers * 2 / 3)
     }
 
     /// Thirty days around the clock, at `bytes` an epoch.

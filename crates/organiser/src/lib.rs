@@ -11,8 +11,8 @@ mod recipe;
 mod replaced_job;
 
 pub use choice::{
-    ADAMW_FINE_TUNING_RATE, MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners,
-    with_owners,
+    ADAMW_FINE_TUNING_RATE, MAX_DAILY_WRITES, MOST_LOCAL_TRAINERS, checkpoint_interval, checkpoint_interval_of,
+    codec_for, codecs_to_consider, local_steps_for, recommends_owners, with_owners,
 };
 pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, inner_bytes, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};

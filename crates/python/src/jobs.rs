@@ -74,6 +74,7 @@ pub fn preview(
             "target": charter.target.0,
             "state_bytes": estimate.state_bytes,
             "memory_bytes": memory_bytes(&charter, USUAL_OWNERS),
+            "has_local_steps": charter.model.local_steps().is_some(),
             "inner_bytes": inner_bytes(&charter.model),
             "is_traffic_known": amended.is_some(),
             "epoch_bytes": estimate.mean_bytes(),

@@ -42,6 +42,7 @@ class Preview:
     max_monthly_bytes: int | None
     """The cap that the folder remembers, or 0 if that has been lifted."""
     is_closed: bool
+    has_local_steps: bool = False
     inner_bytes: int = 0
     """What local steps need on the model's device, beyond what an epoch's sum would."""
 
@@ -61,6 +62,8 @@ def describe(preview: Preview, job: Job) -> None:
         moved = f"{'about' if preview.is_traffic_known else 'up to'} {size(preview.epoch_bytes)}"
         say(f"  Joining downloads {size(preview.state_bytes)}. Each epoch then moves {moved}.")
         say(f"  Around the clock that can be {size(preview.monthly_bytes)} a month, and more on a fast link.")
+        if preview.has_local_steps:
+            say("  It should be far less: an epoch here has many steps, and may take many minutes.")
         say("  If the organiser changes the settings later, it can be ten times as much. A monthly cap still holds.")
     say(f"  Its files go in {preview.folder}.")
 

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use swarmstep_organiser::{
-    MAX_DAILY_WRITES, USUAL_OWNERS, Volunteers, codec_for, codecs_to_consider, memory_bytes, recommends_owners,
-    with_owners,
+    MAX_DAILY_WRITES, MOST_LOCAL_TRAINERS, USUAL_OWNERS, Volunteers, codec_for, codecs_to_consider, inner_bytes,
+    local_steps_for, memory_bytes, recommends_owners, with_owners,
 };
 use swarmstep_protocol::Charter;
 use swarmstep_tensor::Muon;
@@ -70,8 +70,9 @@ pub(super) fn describe(
             writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
         }
     }
+    local_steps(out, charter, other.as_ref().unwrap_or(charter), volunteers)?;
     if let Some(budget) = volunteers.monthly_bytes {
-        writeln!(out, "\nTo keep the mean volunteer within {} a month, if always on:", size(budget))?;
+        writeln!(out, "\nTo keep the mean volunteer within {} a month, {}:", size(budget), hours(volunteers))?;
         for codec in codecs_to_consider(&charter.model).into_iter().filter(|&codec| codec != charter.codec) {
             fit(out, &format!("codec {codec}"), &Charter { codec, ..charter.clone() }, volunteers)?;
         }
@@ -81,10 +82,49 @@ pub(super) fn describe(
     Ok(())
 }
 
+/// Says whether they would help the `best` run that has none.
+fn local_steps(out: &mut impl Write, charter: &Charter, best: &Charter, volunteers: &Volunteers) -> io::Result<()> {
+    let too_many = volunteers.trainers.filter(|&trainers| trainers > MOST_LOCAL_TRAINERS);
+    let price = "learn far less from each sample (docs/local-steps.md)";
+    if let (Some(trainers), Some(_)) = (too_many, charter.model.local_steps()) {
+        return writeln!(out, "Note: local steps suit up to {MOST_LOCAL_TRAINERS} trainers. {trainers} {price}.");
+    }
+    let Some(run) = local_steps_for(best, volunteers) else {
+        let is_unasked = volunteers.monthly_bytes.is_none() && volunteers.samples_per_s.is_none() && too_many.is_none();
+        if is_unasked && charter.model.local_steps().is_none() && recommends_owners(&charter.model) {
+            writeln!(
+                out,
+                "\nA club with data caps may need `local_steps`. Describe it under [volunteers] to be told."
+            )?;
+        }
+        return Ok(());
+    };
+    let (steps, target) = (run.target.0 / best.target.0, run.target.0);
+    match too_many {
+        Some(trainers) => writeln!(out, "\nLocal steps would spare these links, but {trainers} trainers {price}.")?,
+        None => writeln!(
+            out,
+            "\nFor these caps and links, local steps are recommended, with up to {MOST_LOCAL_TRAINERS} trainers."
+        )?,
+    }
+    writeln!(out, "With `local_steps = {steps}` and `target_samples = {target}`, expect:")?;
+    estimate(out, &run, volunteers)?;
+    writeln!(
+        out,
+        "Divide the epochs under [schedule] by {steps}, and leave out `staleness`, `codec` and `checkpoint_every`."
+    )?;
+    writeln!(out, "They need `kind` to be \"muon\" or \"adamw\". These figures are Muon's.")
+}
+
+fn hours(volunteers: &Volunteers) -> String {
+    volunteers.hours_per_day.map_or("if always on".into(), |hours| format!("at {hours} hours a day"))
+}
+
 fn estimate(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
     let estimate = volunteers.estimate(charter);
     let (own, mean, epoch_s) = (estimate.own_bytes, estimate.mean_bytes(), estimate.epoch.as_secs_f64());
-    let (own_monthly, mean_monthly) = (size(estimate.monthly(own)), size(estimate.monthly(mean)));
+    let monthly = |bytes| size(volunteers.monthly(&estimate, bytes));
+    let (own_monthly, mean_monthly, hours) = (monthly(own), monthly(mean), hours(volunteers));
     let (state, own, mean) = (size(estimate.state_bytes), size(own), size(mean));
     let memory = size(memory_bytes(charter, USUAL_OWNERS));
     let (writes, every) = (size(daily_writes(charter, volunteers)), charter.checkpoint_every);
@@ -99,9 +139,25 @@ fn estimate(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) ->
   {state} for a volunteer to download on joining
   {memory} of memory for the busiest peers, on top of what training the model takes
   {mean} an epoch, up and down together, for the mean volunteer: at least {own} for a trainer, far more on fibre
-  {mean_monthly} a month at that pace if always on (at least {own_monthly}), and less if epochs are slower
+  {mean_monthly} a month at that pace {hours} (at least {own_monthly}), and less if epochs are slower
   {writes} a day written to the disks that hold the checkpoints, which are made every {every} epochs"
-    )
+    )?;
+    if volunteers.hours_per_day.is_some_and(|hours| hours < 24.0) {
+        writeln!(out, "  the month counts fetching the state once a day, and serving it once")?;
+    }
+    if charter.model.local_steps().is_some() {
+        let trainers = volunteers.trainers.unwrap_or(MOST_LOCAL_TRAINERS);
+        writeln!(
+            out,
+            "  {} a month for the best connected of {trainers} trainers",
+            monthly(estimate.busiest_bytes(trainers))
+        )?;
+        writeln!(out, "  {} more on each trainer's card than without local steps", size(inner_bytes(&charter.model)))?;
+    }
+    match volunteers.computing_share(charter) {
+        Some(share) => writeln!(out, "  trainers compute for {:.0}% of their time", 100.0 * share),
+        None => Ok(()),
+    }
 }
 
 /// One line on the target with which a run keeps within the volunteers' monthly traffic.
@@ -109,6 +165,7 @@ fn fit(out: &mut impl Write, name: &str, charter: &Charter, volunteers: &Volunte
     let least_s = volunteers.least_computing_s(charter);
     write!(out, "  {name:13} {} an epoch: ", size(volunteers.estimate(charter).mean_bytes()))?;
     match volunteers.samples_per_s.map(|speed| (speed * least_s).ceil() as u64) {
+        _ if least_s.is_infinite() => writeln!(out, "cannot fit, since fetching the state takes it all"),
         _ if least_s == 0.0 => writeln!(out, "fits with any target"),
         Some(target) if target <= charter.target.0 => {
             writeln!(out, "fits, and would down to target_samples = {target}")
@@ -178,10 +235,39 @@ mod tests {
     }
 
     #[test]
+    fn local_steps_are_recommended_only_to_a_small_swarm_whose_caps_or_links_call_for_them() {
+        let with = |monthly_gb: Option<u64>, samples_per_s, trainers| {
+            let monthly_bytes = monthly_gb.map(|gb| gb * 10_u64.pow(9));
+            let volunteers = Volunteers {
+                monthly_bytes,
+                samples_per_s: Some(samples_per_s),
+                trainers: Some(trainers),
+                hours_per_day: Some(4.0),
+            };
+            said(with_owners(&adamw(95)), 100, volunteers)
+        };
+        let capped = with(Some(1000), 1500.0, 12);
+        assert!(
+            capped.contains("are recommended") && capped.contains("`local_steps = 32` and `target_samples = 1048576`"),
+            "{capped}"
+        );
+        assert!(with(Some(400), 1500.0, 12).contains("`local_steps = 128`"));
+        assert!(with(None, 10_000.0, 12).contains("are recommended"));
+        assert!(!with(None, 1500.0, 12).contains("local_steps") && !with(Some(1000), 10.0, 12).contains("local_steps"));
+        let crowd = with(Some(1000), 1500.0, 100);
+        assert!(!crowd.contains("are recommended") && crowd.contains("100 trainers learn far less"), "{crowd}");
+    }
+
+    #[test]
     fn a_monthly_budget_gives_the_target_that_fits() {
         // With rot2-4 the mean volunteer moves 610 MB an epoch, so 1 TB lasts for an epoch every 1,581.6 s.
-        let with =
-            |samples_per_s| said(adamw(95), 10, Volunteers { monthly_bytes: Some(10_u64.pow(12)), samples_per_s });
+        let with = |samples_per_s| {
+            said(
+                adamw(95),
+                10,
+                Volunteers { monthly_bytes: Some(10_u64.pow(12)), samples_per_s, ..Volunteers::default() },
+            )
+        };
         assert!(with(None).ends_with("compute in 1582 s\n"), "{}", with(None));
         assert!(with(Some(100.0)).contains("needs target_samples = 1581"));
         assert!(with(Some(10.0)).contains("fits, and would down to target_samples = 1581"));

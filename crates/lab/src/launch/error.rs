@@ -39,6 +39,7 @@ pub enum LaunchError {
     /// The lab cannot do this to a real process.
     #[error("`{0}` can only be played in the simulator: use `swarmstep lab sim`")]
     NeedsSimulator(Deed),
+    /// The stand-in only computes gradients.
     #[error("the stand-in takes no local steps: play this scenario with `lab sim`")]
     LocalSteps,
     /// Ctrl-C, or SIGTERM.

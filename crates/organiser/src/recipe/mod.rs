@@ -26,7 +26,7 @@ use self::error::{Mistake, checked};
 use self::job::JobTable;
 pub use self::job::{JobChecker, JobPreparer, prepare_jobs_with};
 use self::settings::{Group, OptimizerTable, ScheduleTable, VolunteersTable};
-use crate::{Volunteers, checkpoint_interval, codec_for};
+use crate::{Volunteers, checkpoint_interval_of, codec_for};
 
 pub(crate) const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
 /// Sound training stays orders of magnitude below this, and a gradient that is still scaled for float16 does not.
@@ -265,7 +265,7 @@ impl Recipe {
         };
         // Files of the other kinds are older than this choice, and keep their meaning.
         if every.is_none() && charter.model.steps_at_owners() {
-            charter.checkpoint_every = checkpoint_interval(&volunteers.estimate(&charter));
+            charter.checkpoint_every = checkpoint_interval_of(&charter, &volunteers);
         }
         if !charter.lets_newcomers_catch_up() {
             let has_lamb = charter.model.groups().iter().any(|group| matches!(group.optimizer, Optimizer::Lamb(_)));

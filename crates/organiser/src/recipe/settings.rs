@@ -92,14 +92,19 @@ pub(super) struct Group {
 pub(super) struct VolunteersTable {
     monthly_gb: Option<Spanned<f64>>,
     samples_per_s: Option<Spanned<f64>>,
+    trainers: Option<Spanned<u32>>,
+    hours_per_day: Option<Spanned<f64>>,
 }
 
 impl VolunteersTable {
     pub fn resolve(&self) -> Result<Volunteers, Mistake> {
         let (rule, holds) = ("between 0.001 and 1e9", |value: &f64| (1e-3..=1e9).contains(value));
+        let is_part_of_day = |hours: &f64| (0.1..=24.0).contains(hours);
         Ok(Volunteers {
             monthly_bytes: checked(self.monthly_gb.as_ref(), "monthly_gb", rule, holds)?.map(|it| (it * 1e9) as u64),
             samples_per_s: checked(self.samples_per_s.as_ref(), "samples_per_s", rule, holds)?,
+            trainers: checked(self.trainers.as_ref(), "trainers", "at least 1", |&count| count > 0)?.map(u64::from),
+            hours_per_day: checked(self.hours_per_day.as_ref(), "hours_per_day", "between 0.1 and 24", is_part_of_day)?,
         })
     }
 }
