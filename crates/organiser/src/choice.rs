@@ -104,10 +104,10 @@ pub fn local_steps_for(charter: &Charter, volunteers: &Volunteers) -> Option<Cha
             target <= Charter::MAX_TARGET && run.rows.is_none_or(|rows| rows >= Charter::fewest_rows(target));
         has_rows.then(|| Charter { checkpoint_every: checkpoint_interval_of(&run, volunteers), ..run })
     };
-    let runs = LOCAL_STEP_COUNTS.into_iter().filter_map(with);
+    let mut runs = LOCAL_STEP_COUNTS.into_iter().filter_map(with);
     // Without their speed, nothing tells one count from another.
     let is_enough = |run: &Charter| volunteers.samples_per_s.is_none() || will_do(run, HIGH_COMPUTING_SHARE);
-    runs.clone().find(is_enough).or(runs.last())
+    runs.clone().find(is_enough).or(runs.next_back())
 }
 
 fn spares_disks(estimate: &Estimate, checkpoint_every: u64) -> bool {
