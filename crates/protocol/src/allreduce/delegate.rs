@@ -157,7 +157,7 @@ impl Delegate {
             Some(keeper) => self.owner.optimize(cx, keeper, self.norm),
             None => self.owner.advance(cx),
         }
-        if let Some(keeper) = keeper.as_mut().filter(|_| plan.groups.len() == 1) {
+        if let Some(keeper) = &mut keeper {
             self.owner.anticipate(cx, plan, keeper, in_group);
         }
         let may_own = status.may_own() && self.call_on_feeders(cx, plan, in_group);

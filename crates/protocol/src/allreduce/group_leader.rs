@@ -86,6 +86,7 @@ pub(crate) struct Word<'a> {
     pub working: Option<(Time, u32)>,
     pub mark: Epoch,
     pub copies: Option<(Epoch, u32)>,
+    pub preview: Option<Hash>,
     pub draft: Option<&'a (Hash, Manifest)>,
 }
 
@@ -446,6 +447,9 @@ impl GroupLeader {
                     newcomers,
                 };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
+            }
+            if let Some(preview) = entry.told.new_preview(word.preview.filter(|_| entry.seat.is_some())) {
+                cx.send_in(plan.id, peer.into(), preview);
             }
             if let Some((root, manifest)) = word.draft
                 && entry.seat.is_some()

@@ -38,6 +38,8 @@ pub(crate) struct Keeper {
     /// How long the steps since the last timing took, and their cost.
     worked: (Duration, u64),
     timings: VecDeque<f32>,
+    /// The chunks of the steps that have been taken since this was last emptied.
+    pub fresh: BTreeMap<u32, Payload>,
 }
 
 /// What has been worked out for one set.
@@ -88,13 +90,13 @@ impl Step {
 
 impl Keeper {
     pub fn new(seal: &Seal) -> Self {
-        let (states, attempts, jobs, began, worked, timings) = Default::default();
-        Self { seal: seal.clone(), states, attempts, jobs, began, worked, timings }
+        let (states, attempts, jobs, began, worked, timings, fresh) = Default::default();
+        Self { seal: seal.clone(), states, attempts, jobs, began, worked, timings, fresh }
     }
 
     /// Leaves a round, and moves the states on to the chain's tip as far as its seals allow.
     pub fn follow(&mut self, own: PeerKey, chain: &Chain) {
-        self.jobs.clear();
+        (self.jobs, self.fresh) = Default::default();
         for attempt in &mut self.attempts {
             attempt.is_closed = true;
         }
@@ -186,7 +188,8 @@ impl Keeper {
         let (Some(shard), Some(attempt)) = (self.jobs.remove(&job), self.attempts.back_mut()) else { return };
         match output {
             Some([chunks @ .., state]) => {
-                let chunks = cx.shards[shard as usize].chunks().zip(chunks.iter().cloned()).collect();
+                let chunks = Vec::from_iter(cx.shards[shard as usize].chunks().zip(chunks.iter().cloned()));
+                self.fresh.extend(chunks.iter().cloned());
                 attempt.steps.insert(shard, Step { chunks, state: state.clone() });
             }
             Some([]) => attempt.has_failed |= !attempt.lengths.get(&shard).is_some_and(|length| length.is_finite()),
@@ -197,6 +200,12 @@ impl Keeper {
         if self.jobs.is_empty() && cost > 0 && cx.since(began) == cx.now - began {
             self.worked = (self.worked.0 + cx.since(began), self.worked.1 + cost);
         }
+    }
+
+    /// What it has so far of a set's step.
+    pub fn chunks_of(&self, set: Hash) -> impl Iterator<Item = (u32, &Payload)> {
+        let attempts = self.attempts.iter().filter(move |attempt| attempt.set == set && !attempt.is_closed);
+        attempts.flat_map(|attempt| attempt.steps.values()).flat_map(|step| &step.chunks).map(|(at, it)| (*at, it))
     }
 
     /// See [`KeeperReport::slowness`].

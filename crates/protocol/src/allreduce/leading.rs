@@ -14,6 +14,7 @@ use crate::types::progress::{Dated, Outlook};
 use crate::types::roster::PeerInfo;
 use crate::types::time::Time;
 use crate::types::timing::{HEARTBEAT, SILENCE};
+use crate::wire::message::RoundMessage;
 
 /// The most peers under one key.
 pub(crate) const MAX_ENTRIES: usize = 2048;
@@ -75,12 +76,13 @@ impl Tenure {
 pub(crate) struct Told<G> {
     report_timer: ReportTimer<G>,
     outlook: Dated,
+    preview: Option<Hash>,
     draft: Option<Hash>,
 }
 
 impl<G> Default for Told<G> {
     fn default() -> Self {
-        Self { report_timer: ReportTimer::default(), outlook: Dated::default(), draft: None }
+        Self { report_timer: ReportTimer::default(), outlook: Dated::default(), preview: None, draft: None }
     }
 }
 
@@ -93,6 +95,11 @@ impl<G: PartialEq> Told<G> {
             self.outlook = Dated::new(cx.now, outlook);
         }
         due
+    }
+
+    /// Notes the set that is being stepped, and gives the message for it if that has changed.
+    pub fn new_preview(&mut self, set: Option<Hash>) -> Option<RoundMessage> {
+        set.filter(|_| std::mem::replace(&mut self.preview, set) != set).map(RoundMessage::Preview)
     }
 
     /// Notes the root of the present draft, and says whether it has changed.

@@ -78,7 +78,7 @@ pub(crate) struct Member {
     /// Sends this peer's contributions to the group's owners.
     pub contributions: Feeder,
     /// Whether the set that it sums as an owner has its own last contribution.
-    is_awaited: bool,
+    pub is_awaited: bool,
     pub owner: Owner,
     /// Sends its chunks of the group's sum to the second round's owners.
     pub sums: Feeder,
@@ -119,11 +119,9 @@ impl Member {
         }
     }
 
-    /// Sends one part, if there is one. The whole swarm waits for the group's sum, and that for the named contributions.
-    pub fn feed(&mut self, cx: &mut Context, plan: &Plan, uplink: &mut Uplink) -> bool {
-        self.is_awaited && self.contributions.feed(cx, plan, uplink)
-            || self.sums.feed(cx, plan, uplink)
-            || self.contributions.feed(cx, plan, uplink)
+    /// Sends one part for which the swarm waits, if there is one. The group's sum is the further along, so it goes first.
+    pub fn feed_awaited(&mut self, cx: &mut Context, plan: &Plan, uplink: &mut Uplink) -> bool {
+        self.sums.feed(cx, plan, uplink) || self.is_awaited && self.contributions.feed(cx, plan, uplink)
     }
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, seat: Option<Seat>, status: &Status, lag: Option<Lag>) {

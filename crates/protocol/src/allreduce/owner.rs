@@ -29,7 +29,7 @@ use crate::wire::note::Refusal;
 /// The most group sums of which one peer's parts are kept. A further one takes the place of its oldest.
 const MAX_SUMS_PER_SENDER: usize = 32;
 /// One job sums no more of a group's chunks than this, so that the first can be sent while the others are summed.
-const CHUNKS_PER_JOB: usize = 32;
+const CHUNKS_PER_JOB: usize = 8;
 /// While a named set's parts are still coming, they are gathered for this long between two jobs.
 const SUMMING_GAP: Duration = ms(50);
 
@@ -46,8 +46,8 @@ pub(crate) struct Owner {
     /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
     parts: BTreeMap<Hash, BTreeMap<PeerKey, BTreeMap<u32, Payload>>>,
     part_bytes: u64,
-    /// The input that was the last to bring its first part.
-    newest_input: Option<Hash>,
+    /// The inputs in the order of their first parts, each with the sender of that part.
+    arrivals: Vec<(Hash, PeerId)>,
     /// The samples and the weight of each input. Its id covers both, so every sender of its parts has said the same.
     amounts: BTreeMap<Hash, Amount>,
     /// The inputs of which each peer has sent parts, oldest first.
@@ -138,7 +138,7 @@ impl Owner {
         }
         self.inputs_from.entry(from).or_default().extend(new.then_some(input));
         if self.amounts.insert(input, amount).is_none() {
-            self.newest_input = Some(input);
+            self.arrivals.push((input, from));
         }
         if let Entry::Vacant(place) =
             self.parts.entry(input).or_default().entry(from.key).or_default().entry(part.index)
@@ -172,6 +172,7 @@ impl Owner {
         if by_sender.is_empty() {
             self.parts.remove(&oldest);
             self.amounts.remove(&oldest);
+            self.arrivals.retain(|(input, _)| *input != oldest);
         }
         if !self.has_all_of(oldest) {
             self.holding.iter_mut().for_each(|holding| holding.inputs.retain(|&input| input != oldest));
@@ -235,18 +236,22 @@ impl Owner {
         }
     }
 
-    /// In a swarm of one group, has a keeper begin on the group's newest sum before it is named, shard by shard as its
-    /// chunks come from the group's owners. `group` is this peer as one of those, whose sums must not wait behind its steps.
+    /// Has a keeper begin on the groups' newest sums before they are named, shard by shard as their chunks come.
+    /// `group` is this peer as an owner of the first level, whose sums must not wait behind its steps.
     pub fn anticipate(&self, cx: &mut Context, plan: &Plan, keeper: &mut Keeper, group: &Self) {
-        let Some((input, layout)) = self.newest_input.zip(group.layout.as_ref()).filter(|_| self.set.is_none()) else {
+        if self.set.is_some() || self.arrivals.is_empty() {
             return;
-        };
-        let Some((parts, &amount)) = self.parts.get(&input).zip(self.amounts.get(&input)) else { return };
+        }
+        let newest = BTreeMap::from_iter(self.arrivals.iter().map(|&(input, from)| (plan.home_of(from), input)));
+        let mut inputs = Vec::from_iter(newest.into_values());
+        inputs.sort_unstable();
+        let amount: Amount = inputs.iter().map(|input| self.amounts[input]).sum();
         if amount.samples >= cx.charter.target {
-            let set = Set { inputs: vec![input], divisor: Some(amount.samples) }.id();
-            let part = |index| parts.get(&plan.contact(layout.owner(index)).id.key)?.get(&index).cloned();
+            let set = Set { inputs, divisor: Some(amount.samples) };
+            let part = |input, index| self.parts[input].values().find_map(|parts| parts.get(index)).cloned();
+            let column = |nth| set.inputs.iter().map(|input| part(input, &self.slice[nth])).collect();
             let most = if group.slice.is_empty() || group.vouched().is_some() { usize::MAX } else { 1 };
-            self.step(cx, keeper, ((set, None), amount, most), |nth| Some(vec![part(self.slice[nth])?]));
+            self.step(cx, keeper, ((set.id(), None), amount, most), column);
         }
     }
 

@@ -70,7 +70,7 @@ const CUT_MARGIN: Duration = ms(150);
 /// arrives. Those who cut last would otherwise keep everybody waiting for so long.
 const FORECAST_DELAY: Duration = ms(750);
 /// A voter that is asked to leave stays for no longer than this to vote its successors in, and any peer to
-/// hand over its last update.
+/// hand over its last update or to finish its part in the sums.
 const RESIGNING_LIMIT: Duration = ms(4000);
 /// A trainer may have stopped at an epoch at which the others will too. It stays so much longer while they fetch its update,
 /// and as long again whenever they have got more of it.
@@ -566,7 +566,7 @@ impl Peer {
             self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
         }
         if let Life::Resigning { until, .. } = self.life
-            && (self.cx.now >= until || !(self.anchoring.is_needed(&self.cx) || self.last_copies_of_update() > 0))
+            && (self.cx.now >= until || !self.is_needed())
         {
             // A large state takes seconds to store, for which its round should not wait.
             if let Some(round) = self.round.as_ref().filter(|_| self.cx.one_state) {
@@ -598,6 +598,13 @@ impl Peer {
                 self.cx.note(Note::Doing(activity, doing));
             }
         }
+    }
+
+    /// Whether others would lose by its leaving at this moment.
+    fn is_needed(&self) -> bool {
+        self.anchoring.is_needed(&self.cx)
+            || self.last_copies_of_update() > 0
+            || self.round.as_ref().is_some_and(|round| round.counts_on_this_peer(self.cx.now))
     }
 
     /// How many chunks of the newest update would go with this peer, though others in its round still need them.
@@ -638,6 +645,9 @@ impl Peer {
             SendClass::Parting => self.life != Life::Running && exchange.serve(cx, uplink, false),
             SendClass::Round => self.round.as_mut().is_some_and(|round| round.feed(cx, uplink)),
             SendClass::OwedCatchUp => exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true),
+            SendClass::Update if self.round.as_ref().is_some_and(Round::is_previewing) => {
+                exchange.serve_without_queueing(cx, uplink)
+            }
             SendClass::Update => exchange.serve(cx, uplink, false),
             SendClass::CatchUp => exchange.serve(cx, uplink, true),
             SendClass::Loan => self.lender.serve(cx, uplink),

@@ -25,6 +25,7 @@ use crate::allreduce::group_leader::{GroupLeader, Word};
 use crate::allreduce::keeper::Keeper;
 use crate::allreduce::member::Member;
 pub(crate) use crate::allreduce::member::Status;
+use crate::allreduce::owner::Owner;
 use crate::allreduce::past::Past;
 use crate::allreduce::placement::Placement;
 use crate::allreduce::round_leader::{Draft, RoundLeader};
@@ -95,6 +96,8 @@ pub(crate) struct Round {
     decider: Option<Decider>,
     checkers: Checkers,
     push: Push,
+    /// See [`RoundMessage::Preview`](crate::wire::message::RoundMessage::Preview).
+    preview: Option<Hash>,
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
     /// The root of the draft before that one.
@@ -142,6 +145,7 @@ impl Round {
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
             checkers: Checkers::new(cx, &plan),
             push: Push::default(),
+            preview: None,
             draft: None,
             last_draft: None,
             redrafted: false,
@@ -271,10 +275,11 @@ impl Round {
                 self.placement.is_some().then_some(keeper),
             );
         }
-        self.begin_push(cx);
+        self.queue_pushes(cx, keeper);
         self.lead_round(cx, status, exchange);
         self.greet_absentees(cx);
         self.warm_up(cx, status, exchange);
+        self.fetch_preview(cx, status, exchange, keeper);
         self.fetch_updates(cx, status, exchange);
         let is_closing = self.outlook(cx.now).within() == Some(Duration::ZERO);
         // The others' users see the epoch before meanwhile. A member that has just started may tell none below the newest.
@@ -306,6 +311,7 @@ impl Round {
             working: self.working,
             mark: self.mark,
             copies: self.copies,
+            preview: self.preview,
             draft,
         };
         leader.advance(cx, &self.plan, self.member.follower.view, &word);
@@ -340,6 +346,20 @@ impl Round {
         {
             cx.note(Note::Reached { epoch: self.parent.epoch.next(), stage });
         }
+    }
+
+    /// Whether the step is spreading ahead of a seal that waits for a chain of messages.
+    pub fn is_previewing(&self) -> bool {
+        self.preview.is_some()
+    }
+
+    /// Whether the sums are under way, and would have to be done again without this peer.
+    pub fn counts_on_this_peer(&self, now: Time) -> bool {
+        let owns = |owner: &Owner| !owner.slice().is_empty();
+        let has_part = self.member.is_awaited && self.member.contributions.left() > 0
+            || owns(&self.member.owner)
+            || self.delegate.as_ref().is_some_and(|delegate| owns(&delegate.owner));
+        has_part && !self.head_start().is_zero() && matches!(self.outlook(now), Outlook::Closing | Outlook::Drafted)
     }
 
     /// Tells the user how the round went for this peer, now that it is sealed.

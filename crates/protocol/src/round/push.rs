@@ -1,6 +1,6 @@
-//! Keepers send the deciders their chunks of the step unasked, as soon as they have signed them.
+//! Keepers send the deciders their chunks of the step unasked, shard by shard as they take it.
 //!
-//! Those chunks then travel while the draft is being made, and ahead of the spreading that fills every strong uplink.
+//! Those chunks then travel while the other shards are stepped, and ahead of the spreading that fills every strong uplink.
 //! Nothing rests on it: a decider keeps only the chunks that the draft names, and fetches whatever it lacks.
 
 use std::collections::BTreeMap;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use swarmstep_tensor::{Hash, Stage};
 
 use super::Round;
+use crate::allreduce::keeper::Keeper;
 use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
 use crate::types::ids::{Contact, PeerId, RoundId};
@@ -23,12 +24,14 @@ const CHECKING_GAP: Duration = ms(20);
 
 #[derive(Default)]
 pub(super) struct Push {
-    /// The set whose step this peer has last pushed, and when it began.
-    began: Option<(Hash, Time)>,
+    /// When this peer last took a shard's step.
+    stepped_at: Time,
     /// The deciders in line, each with the chunks that it has yet to be sent.
-    outgoing: Vec<(Contact, Vec<(u32, Payload)>)>,
+    outgoing: Vec<(Contact, BTreeMap<u32, Payload>)>,
     /// What has been pushed to this peer, and has yet to be held against a draft.
     arrived: BTreeMap<u32, Payload>,
+    /// Those of them that no preview has had.
+    pub unseen: BTreeMap<u32, Payload>,
 }
 
 impl Push {
@@ -42,25 +45,35 @@ impl Push {
 }
 
 impl Round {
-    /// Queues this keeper's chunks if they are new, in a round whose transfers are long enough for that to matter.
-    pub(super) fn begin_push(&mut self, cx: &Context) {
-        let owner = self.delegate.as_ref().map(|delegate| &delegate.owner).filter(|_| self.placement.is_some());
-        let Some(sums) = owner.and_then(|owner| owner.sums()).filter(|_| !self.head_start().is_zero()) else { return };
-        if self.push.began.is_none_or(|(set, _)| set != sums.set) {
-            let deciders = self.plan.deciders.iter().filter(|&&seat| Some(seat) != self.seat);
-            self.push.outgoing = deciders.map(|&seat| (self.plan.contact(seat), sums.chunks.clone())).collect();
-            self.push.began = Some((sums.set, cx.now));
+    /// Whether the round's transfers are long enough for pushing to matter, and its keepers have the room.
+    pub(super) fn has_pushes(&self) -> bool {
+        !self.head_start().is_zero()
+    }
+
+    /// Queues this keeper's new chunks.
+    pub(super) fn queue_pushes(&mut self, cx: &Context, keeper: &mut Keeper) {
+        let fresh = std::mem::take(&mut keeper.fresh);
+        if fresh.is_empty() || !self.has_pushes() {
+            return;
         }
+        if self.push.outgoing.is_empty() {
+            let deciders = self.plan.deciders.iter().filter(|&&seat| Some(seat) != self.seat);
+            self.push.outgoing = deciders.map(|&seat| (self.plan.contact(seat), BTreeMap::new())).collect();
+        }
+        self.push.outgoing.iter_mut().for_each(|(_, left)| left.extend(fresh.clone()));
+        self.push.stepped_at = cx.now;
     }
 
     /// Sends one of those chunks, if any is left.
     pub(super) fn push_chunk(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
-        if self.push.began.is_none_or(|(_, at)| cx.now - at >= PUSH_TIME) {
+        if self.draft.is_some() && cx.now - self.push.stepped_at >= PUSH_TIME {
             return false;
         }
         let is_open = |to: PeerId| !cx.was_lost(to) && uplink.is_open_to(cx, to);
-        let mut open = self.push.outgoing.iter_mut().filter(|(to, _)| is_open(to.id));
-        let Some((to, (index, chunk))) = open.find_map(|(to, left)| Some((*to, left.pop()?))) else { return false };
+        let mut open = self.push.outgoing.iter_mut().filter(|(to, left)| !left.is_empty() && is_open(to.id));
+        let Some((to, (index, chunk))) = open.find_map(|(to, left)| Some((*to, left.pop_first()?))) else {
+            return false;
+        };
         uplink.send_to_anyone(cx, to, Label::Step { round: self.plan.id, index }, chunk);
         true
     }
@@ -80,6 +93,7 @@ impl Round {
             && layout.is_some_and(|layout| self.plan.contact(layout.owner(index)).id == from)
             && cx.charter.fits(Stage::Update, index, &chunk);
         if is_wanted {
+            self.push.unseen.insert(index, chunk.clone());
             self.push.arrived.insert(index, chunk);
             cx.wake_by(cx.now + CHECKING_GAP);
         }

@@ -4,8 +4,11 @@
 //! whoever the swarm would otherwise wait for, and the strong peers that cannot be dialled serve the rest who can,
 //! and those who have punched a hole to them.
 
+use swarmstep_tensor::Hash;
+
 use super::{Round, Status};
 use crate::allreduce::delegate::WARM_UP;
+use crate::allreduce::keeper::Keeper;
 use crate::runtime::context::Context;
 use crate::transfer::{Claim, Exchange};
 use crate::types::charter::Staleness;
@@ -117,15 +120,34 @@ impl Round {
                 exchange.seed(cx, root, (0..).zip(&chunks).filter_map(|(index, chunk)| Some((index, chunk.as_ref()?))));
             }
             if new {
+                exchange.take_from_preview(cx, root);
                 exchange.claim = self.claim(cx, status, exchange);
             } else if !redrafted {
                 continue;
             }
-            // Should its group have no strong owner left, a weak one still brings in its own chunks.
-            if exchange.claim.urgency <= Urgency::Seeding || !self.has_strong_owner(cx) {
-                exchange.introduce(cx, root, self.partners(exchange.claim.urgency));
-            }
-            exchange.introduce(cx, root, self.mates.iter().copied());
+            self.introduce_sources(cx, exchange, root);
         }
+    }
+
+    /// Fetches and serves the step that keepers are taking, until there is a draft. The last seal's update comes first.
+    pub(super) fn fetch_preview(&mut self, cx: &Context, status: &Status, exchange: &mut Exchange, keeper: &Keeper) {
+        let is_drafted = self.keys().any(|follower| follower.outlook.at(cx.now) == Outlook::Drafted);
+        let Some(set) = self.preview.filter(|_| !is_drafted && status.ready) else { return };
+        let is_pushed = self.decider.is_some() && self.has_pushes();
+        let (root, new) = exchange.want_preview(cx, set, status.behind_for.is_none() && !is_pushed);
+        exchange.seed(cx, root, std::mem::take(&mut self.push.unseen).iter().map(|(index, chunk)| (*index, chunk)));
+        exchange.seed(cx, root, keeper.chunks_of(set));
+        if new {
+            exchange.claim = self.claim(cx, status, exchange);
+            self.introduce_sources(cx, exchange, root);
+        }
+    }
+
+    fn introduce_sources(&self, cx: &Context, exchange: &mut Exchange, root: Hash) {
+        // Should its group have no strong owner left, a weak one still brings in its own chunks.
+        if exchange.claim.urgency <= Urgency::Seeding || !self.has_strong_owner(cx) {
+            exchange.introduce(cx, root, self.partners(exchange.claim.urgency));
+        }
+        exchange.introduce(cx, root, self.mates.iter().copied());
     }
 }

@@ -21,6 +21,10 @@ use crate::wire::message::Churn;
 /// Summing takes this many times as long as all dialable uplinks together need for the sums. Shares are not in
 /// proportion to the uplinks, and the arithmetic takes time too.
 const SUMMING_OVER_SENDING: f64 = 4.0;
+/// Parts in a fitted codec are decoded one by one, and keepers step them, which takes so many times as long again.
+const FITTED_SUMMING: f64 = 2.5;
+/// A quick upload begins so many head starts before the close.
+const QUICK_UPLOADS_LEAD: f64 = 1.3;
 /// Where summing takes more than this part of an upload, the owners' links are full anyway. To overlap would then only
 /// hold up updates and stragglers.
 const MOST_SUMMING: f64 = 0.75;
@@ -46,6 +50,7 @@ impl Timetable {
         let bytes = plan.groups.len() as f64 * charter.bytes(Stage::GroupSum) as f64;
         let summing = Duration::from_secs_f64(SUMMING_OVER_SENDING * bytes / bytes_per_s.max(1.0));
         let has_room = summing <= typical_upload.mul_f64(MOST_SUMMING);
+        let summing = if charter.upload_formats().next().is_some() { summing.mul_f64(FITTED_SUMMING) } else { summing };
         let head_start = Some(summing.min(typical_upload / 2)).filter(|&time| has_room && time >= LEAST_HEAD_START);
         Self {
             entered_at: now,
@@ -80,7 +85,7 @@ impl Timetable {
     pub fn time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
         let head_start = self.head_start(churn);
         let sums = uplink.speed().time_for(self.sum_bytes).min(head_start);
-        (uplink.time_for(bytes) + sums).max(2 * head_start)
+        (uplink.time_for(bytes) + sums).max(head_start.mul_f64(QUICK_UPLOADS_LEAD))
     }
 }
 

@@ -93,6 +93,12 @@ impl Round {
                     leader.rehearsals.insert(seat, (update, state));
                 }
             }
+            RoundMessage::Preview(set) => {
+                // A delegate has it at first hand, and its group's word may be older.
+                if self.leaders().next() == Some(from) {
+                    self.preview = Some(set);
+                }
+            }
             RoundMessage::Fetching(lacking) => self.checkers.on_fetching(cx, plan.seat_of(from), lacking),
             RoundMessage::Keeping(report) if report.is_well_formed(cx.shards.len()) => {
                 if let (Some(leader), Some(seat)) = (&mut self.round_leader, plan.seat_of(from)) {
@@ -150,8 +156,10 @@ impl Round {
 
     /// Sends one chunk, if there is one to send.
     pub fn feed(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
-        self.push_chunk(cx, uplink)
-            || self.outlook(cx.now) != Outlook::Drafted && self.member.feed(cx, &self.plan, uplink)
+        let is_summing = self.outlook(cx.now) != Outlook::Drafted;
+        is_summing && self.member.feed_awaited(cx, &self.plan, uplink)
+            || self.push_chunk(cx, uplink)
+            || is_summing && self.member.contributions.feed(cx, &self.plan, uplink)
     }
 
     pub fn lost(&mut self, now: Time, peer: PeerId) {

@@ -30,6 +30,8 @@ const MEASURE_EVERY_LEFT_OUT: Duration = ms(15_000);
 const MEASURE_FOR: Duration = ms(1500);
 /// No link that can take part at all needs this long for a chunk. Its receiver has swallowed it.
 const OVERDUE: Duration = ms(60_000);
+/// Chunks that are sent at this share of the link's speed build no queue.
+const UNQUEUED_SHARE: f64 = 0.9;
 
 /// When so many receivers are very late, and none is prompt, the cause is taken to be this peer's own link.
 const WITNESSES: usize = 3;
@@ -90,6 +92,8 @@ pub(crate) struct Uplink {
     measured_at: Option<Time>,
     /// Whether this peer had a seat in the last round, and offered nothing.
     pub left_out: bool,
+    /// When all that has been sent will have left, at the [`UNQUEUED_SHARE`] of the link's speed.
+    drained_at: Time,
 }
 
 impl Uplink {
@@ -221,6 +225,15 @@ impl Uplink {
         moving.map(|flights| flights.room_bytes).sum::<u64>() < self.window(cx)
     }
 
+    /// Whether another chunk would leave a message next to nothing to wait behind. A full window is a queue of its own length.
+    pub fn is_drained(&self, cx: &mut Context) -> bool {
+        let at = self.drained_at - WINDOW_TIME / 16;
+        if at > cx.now && self.flights.len() < WITNESSES {
+            cx.wake_by(at);
+        }
+        at <= cx.now
+    }
+
     /// How many chunks are on their way to `peer`, or `None` if it has stalled.
     pub fn load_on(&self, cx: &Context, peer: PeerId) -> Option<usize> {
         match self.flights.get(&peer) {
@@ -280,6 +293,10 @@ impl Uplink {
                 self.spell = (cx.now, 0);
             }
             self.spell.1 += bytes;
+            let takes = if self.speed().0 > 0 { self.speed().time_for(bytes) } else { Duration::ZERO };
+            // What is sent with a full window goes at the link's whole speed.
+            self.drained_at =
+                (self.drained_at.max(cx.now) + takes.div_f64(UNQUEUED_SHARE)).min(cx.now + takes + self.window_time());
         }
         if let Label::Part(Part { level: Level::Group, input, .. }) = label {
             self.uploads.sent(cx.now, input);

@@ -20,6 +20,8 @@ use crate::wire::message::{Churn, KeeperReport};
 const PATIENCE_OVER_COST: (f32, f32) = (4.0, 100.0);
 /// So many keepers try a shard before its epoch is skipped.
 const MAX_TRIES: usize = 3;
+/// Each preview may cost everybody an update's download, so a round has no more than this.
+const MAX_PREVIEWS: usize = 3;
 
 pub(super) struct Keepers {
     pub placement: Placement,
@@ -28,18 +30,29 @@ pub(super) struct Keepers {
     pub norm: Option<(Hash, f32)>,
     /// By each shard's first chunk, the keepers that have failed while they had it.
     failed: BTreeMap<u32, BTreeSet<Seat>>,
+    /// The sets that keepers have begun to step, the newest last.
+    previews: Vec<Hash>,
 }
 
 impl Keepers {
     pub fn new(placement: Placement) -> Self {
-        Self { placement, reports: BTreeMap::new(), norm: None, failed: BTreeMap::new() }
+        Self { placement, reports: BTreeMap::new(), norm: None, failed: BTreeMap::new(), previews: Vec::new() }
     }
 
     pub fn on_report(&mut self, reducer: &mut Reducer, seat: Seat, report: KeeperReport) {
         if self.slowness(seat) != report.slowness {
             reducer.deal_again();
         }
+        let is_new = report.set != Hash::default() && !self.previews.contains(&report.set);
+        if is_new && reducer.is_owner(seat) && self.previews.len() < MAX_PREVIEWS {
+            self.previews.push(report.set);
+        }
         self.reports.insert(seat, report);
+    }
+
+    /// See [`RoundMessage::Preview`](crate::wire::message::RoundMessage::Preview).
+    pub fn preview(&self) -> Option<Hash> {
+        self.previews.last().copied()
     }
 
     fn slowness(&self, seat: Seat) -> Option<f32> {

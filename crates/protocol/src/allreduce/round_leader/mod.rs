@@ -353,6 +353,7 @@ impl RoundLeader {
         let standard = Census::of_groups(censuses).standard(cx.now, &mut self.first_norm_at);
         let outliers = self.entries.counts().flat_map(|counts| &counts.outliers).take(Notice::MAX_OUTLIERS);
         let outliers: Vec<_> = outliers.copied().collect();
+        let preview = self.keepers.as_ref().and_then(Keepers::preview).filter(|_| cx.charter.speaks_3003());
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
@@ -386,6 +387,9 @@ impl RoundLeader {
                 if let Some((set, norm)) = norm {
                     cx.send_in(plan.id, peer.into(), RoundMessage::Norm(set, norm));
                 }
+            }
+            if let Some(preview) = entry.told.new_preview(preview) {
+                cx.send_in(plan.id, peer.into(), preview);
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))
                 && let Some(draft) = draft

@@ -159,6 +159,8 @@ impl Sum {
                 samples: filed.receipt.contributions.iter().map(Contribution::samples).sum(),
                 batch: Samples(0),
             });
+            // Keepers count on this order when they begin before the set is named.
+            disjoint.sort_by_key(|filed| filed.id);
             self.named = disjoint;
             self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|it| &it.receipt.contributions[..]))));
             self.reducer.fix();

@@ -42,7 +42,8 @@ struct Neighbour {
 
 pub(super) struct Blob {
     root: Hash,
-    manifest: Manifest,
+    /// A preview has none, and takes any chunk. No seal names its root, so it is only served.
+    manifest: Option<Manifest>,
     /// Only chunks that match the manifest, so whatever is here may be served or used (promise 4).
     chunks: Vec<Option<Payload>>,
     have: Bitmap,
@@ -87,10 +88,15 @@ pub(super) struct Blob {
 
 impl Blob {
     pub fn new(root: Hash, manifest: Manifest, now: Time) -> Self {
-        let len = manifest.0.len();
+        let unnamed = Self::unnamed(root, manifest.0.len(), now);
+        Self { manifest: Some(manifest), ..unnamed }
+    }
+
+    /// One of so many chunks, whose hashes are not known.
+    pub fn unnamed(root: Hash, len: usize, now: Time) -> Self {
         Self {
             root,
-            manifest,
+            manifest: None,
             chunks: vec![None; len],
             have: Bitmap::new(len),
             covered: Bitmap::new(len),
@@ -117,6 +123,19 @@ impl Blob {
             hunted_at: None,
             vacancies: 0,
         }
+    }
+
+    pub fn is_named(&self) -> bool {
+        self.manifest.is_some()
+    }
+
+    /// The chunks that are on order.
+    pub fn orders(&self) -> impl Iterator<Item = u32> {
+        self.neighbours.values().flat_map(|neighbour| &neighbour.orders).map(|&(index, _)| index)
+    }
+
+    pub fn has_ordered(&self, from: PeerId, index: u32) -> bool {
+        self.neighbours.get(&from).is_some_and(|neighbour| neighbour.orders.iter().any(|&(it, _)| it == index))
     }
 
     pub fn chunk(&self, index: u32) -> Option<&Payload> {
@@ -208,7 +227,7 @@ impl Blob {
 
     /// Keeps a chunk if it is the one that the manifest names.
     pub fn put(&mut self, now: Time, index: u32, payload: &Payload) -> bool {
-        if self.manifest.0.get(index as usize) != Some(&payload.hash()) {
+        if self.manifest.as_ref().is_some_and(|manifest| manifest.0.get(index as usize) != Some(&payload.hash())) {
             return false;
         }
         if self.chunks[index as usize].is_none() {

@@ -24,7 +24,7 @@ const STARVED_AFTER: Duration = ms(6000);
 impl Blob {
     /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
     pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
-        self.is_starved |= !self.catching_up && cx.since(self.progress_at) > STARVED_AFTER;
+        self.is_starved |= self.is_named() && !self.catching_up && cx.since(self.progress_at) > STARVED_AFTER;
         if room == 0 {
             return 0;
         }

@@ -16,13 +16,13 @@ use crate::wire::message::{Have, Request, Urgency};
 use crate::wire::note::Refusal;
 
 /// What this peer no longer needs is kept for this long after another last asked for it, but only so many.
-const LINGER: Duration = ms(3000);
+pub(super) const LINGER: Duration = ms(3000);
 const MAX_LINGERING: usize = 3;
 /// A `Have` for something unknown is kept for this long, as the news of it may be just behind.
 const EARLY_FOR: Duration = ms(3000);
 const MAX_EARLY: usize = 256;
 /// A peer keeps on order what it received in this long, and a few chunks more.
-const ORDER_TIME: Duration = ms(600);
+pub(super) const ORDER_TIME: Duration = ms(600);
 const MIN_ON_ORDER: usize = 6;
 /// How many donors a peer that is catching up tries at once. With a large state each has less to spare.
 const FIRST_DONORS: usize = 4;
@@ -32,7 +32,8 @@ impl Exchange {
     /// Ends a tick: drops what is no longer wanted, and finds more sources, with `donor`, for what has stalled.
     pub fn sweep(&mut self, cx: &mut Context, uplink: &Uplink, mut donor: impl FnMut(&mut Context) -> Option<Contact>) {
         self.kept = std::mem::take(&mut self.wanted);
-        let unwanted = self.blobs.iter().filter(|(root, _)| !self.kept.contains(root));
+        self.sweep_preview(cx);
+        let unwanted = self.blobs.iter().filter(|(root, blob)| blob.is_named() && !self.kept.contains(root));
         let mut unwanted: Vec<_> =
             unwanted.map(|(&root, blob)| (blob.wanted_at.filter(|_| !blob.is_from_disk), root)).collect();
         unwanted.sort_unstable();
@@ -57,7 +58,8 @@ impl Exchange {
                 && blob.catching_up
                 && blob.neighbour_count() < first_donors
                 && blob.hunted_at.is_some_and(|at| blob.declined_at > Some(at + patience));
-            if blob.whole.is_none() && self.kept.contains(root) && (fresh || is_short || waited > patience) {
+            let hunts = blob.whole.is_none() && blob.is_named() && self.kept.contains(root);
+            if hunts && (fresh || is_short || waited > patience) {
                 blob.hunted_at = Some(cx.now);
                 blob.ask_again(cx);
                 for _ in 0..if fresh { first_donors } else { 2 } {
@@ -155,6 +157,9 @@ impl Exchange {
         index: u32,
         chunk: &Payload,
     ) {
+        if !self.admit(cx, from, (root, index), chunk) {
+            return;
+        }
         let Some(blob) = self.blobs.get_mut(&root).filter(|blob| blob.whole.is_none()) else { return };
         if blob.on_piece(cx, from, index, chunk) {
             self.intake.on_arrival(cx.now, from, blob.uplink_of(from), chunk.bytes());
@@ -164,7 +169,7 @@ impl Exchange {
         } else {
             cx.refuse(Some(from), Refusal::WrongChunk);
         }
-        if blob.whole.is_some() && !blob.catching_up {
+        if blob.whole.is_some() && blob.is_named() && !blob.catching_up {
             self.update_time = 2 * cx.since(blob.half_at);
         }
         if blob.is_sufficient() {

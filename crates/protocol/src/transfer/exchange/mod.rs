@@ -5,6 +5,7 @@
 //! cannot send at once, so that orders drift to whoever has room.
 
 mod fetching;
+mod preview;
 mod serving;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
+use self::preview::Preview;
 use self::serving::Order;
 use super::blob::Blob;
 use super::catch_up_quota::{Arrears, CatchUpQuota};
@@ -37,6 +39,7 @@ pub(crate) struct Exchange {
     /// The same as of the last sweep.
     kept: Vec<Hash>,
     early: VecDeque<(Time, PeerId, Have)>,
+    preview: Option<Preview>,
     intake: Intake,
     /// Orders to serve: for the round, and for peers that are catching up and that no seal waits for.
     queues: [VecDeque<Order>; 2],
@@ -75,22 +78,29 @@ impl Exchange {
         self.wanted.push(root);
         let new = !self.blobs.contains_key(&root);
         if new {
-            let mut blob = Blob::new(root, manifest.clone(), cx.now);
-            self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
-            self.blobs.insert(root, blob);
+            self.add(cx, root, Blob::new(root, manifest.clone(), cx.now));
         }
         let blob = self.blobs.get_mut(&root).expect("it is there now");
         blob.skip_none();
         blob.catching_up = catching_up && blob.whole.is_none();
         blob.restraint.overdue = blob.catching_up && self.arrears.go_on(cx);
-        if new {
-            for (_, from, have) in self.early.iter().filter(|(_, _, have)| have.root == root) {
-                blob.on_have(cx, *from, have.clone());
-            }
-        } else if !self.kept.contains(&root) {
+        if !new && !self.kept.contains(&root) {
             blob.progress_at = cx.now;
         }
         new
+    }
+
+    fn add(&mut self, cx: &Context, root: Hash, mut blob: Blob) {
+        self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
+        for (_, from, have) in self.early.iter().filter(|(_, _, have)| have.root == root) {
+            blob.on_have(cx, *from, have.clone());
+        }
+        self.blobs.insert(root, blob);
+    }
+
+    /// What is wanted, has a manifest, and is not yet whole.
+    fn missing(&self) -> impl Iterator<Item = (&Hash, &Blob)> + Clone {
+        self.blobs.iter().filter(|(root, blob)| blob.whole.is_none() && blob.is_named() && self.kept.contains(root))
     }
 
     /// Does without some chunks of `root`, until it is next wanted.
@@ -205,7 +215,7 @@ impl Exchange {
 
     /// The progress of all that is wanted and not yet whole.
     pub fn download(&self, now: Time) -> Download {
-        let wanted = self.blobs.iter().filter(|(root, blob)| blob.whole.is_none() && self.kept.contains(root));
+        let wanted = self.missing();
         let idle = wanted.clone().all(|(_, blob)| blob.on_order() == 0);
         wanted.fold(Download::default(), |sum, (_, blob)| {
             let (verified, chunks) = blob.progress();
@@ -239,7 +249,7 @@ impl Exchange {
 
     /// Whether something that it wants has been [stalled](Self::stalled_for) for this long.
     pub fn has_stalled(&self, cx: &Context, time: Duration) -> bool {
-        self.kept.iter().any(|&root| self.whole(root).is_none() && self.stalled_for(cx, root) > time)
+        self.missing().any(|(&root, _)| self.stalled_for(cx, root) > time)
     }
 
     pub fn is_serving_state(&self, cx: &Context) -> bool {

@@ -151,6 +151,14 @@ impl Exchange {
         self.serve_one(cx, uplink, catching_up, |_| true)
     }
 
+    /// The same for the round, but only orders that the seal waits for may fill the uplink.
+    pub fn serve_without_queueing(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
+        if self.queues[0].is_empty() || uplink.is_drained(cx) {
+            return self.serve(cx, uplink, false);
+        }
+        self.serve_one(cx, uplink, false, |order| matches!(order.urgency, Urgency::Deciding | Urgency::Lagging))
+    }
+
     /// The same for a peer that is starved of an update, unless it is the turn of this peer's own parts. Those can fill
     /// a thin uplink for minutes, and meanwhile that peer would neither train nor vote, and would give the update up.
     pub fn serve_starved(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {

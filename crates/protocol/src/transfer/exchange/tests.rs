@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use swarmstep_tensor::Hash;
+
 use crate::fixtures::{CHUNKS, chunks, context, peer};
 use crate::runtime::context::Context;
 use crate::transfer::blob::SHUN;
 use crate::transfer::catch_up_quota::{Arrears, COPIES, GRACE, RECOVERY, STARVED_AFTER};
 use crate::transfer::{Exchange, Uplink};
 use crate::types::bitmap::Bitmap;
-use crate::types::payload::Manifest;
+use crate::types::payload::{Manifest, Payload};
 use crate::types::time::{Time, ms};
 use crate::wire::action::Action;
 use crate::wire::message::{Have, Label, Message, Request};
@@ -181,4 +183,41 @@ fn a_straggler_whose_few_donors_refuse_part_of_a_large_state_looks_for_more_even
     }
     draws.dedup();
     assert_eq!(draws, [0, 700]);
+}
+
+/// Lets a peer fetch a preview of these chunks from a keeper, and then gives it the draft of `chunks(1.0)`.
+fn draft_after_preview(preview: &[Payload]) -> Vec<Option<Hash>> {
+    let (mut keeper, mut member, set) = (Party::new(0), Party::new(1), Hash::of(b"set"));
+    let (root, _) = keeper.exchange.want_preview(&keeper.cx, set, false);
+    keeper.exchange.seed(&keeper.cx, root, (0..).zip(preview));
+    member.exchange.want_preview(&member.cx, set, true);
+    member.exchange.introduce(&member.cx, root, [keeper.cx.me]);
+    member.exchange.sweep(&mut member.cx, &member.uplink, |_| None);
+    for _ in 0..2 {
+        keeper.hear(&mut member);
+        while keeper.exchange.serve(&mut keeper.cx, &mut keeper.uplink, false) {}
+        member.hear(&mut keeper);
+    }
+    assert_eq!(keeper.given, CHUNKS);
+    let manifest = Manifest::of(&chunks(1.0));
+    member.exchange.want(&member.cx, manifest.root(), &manifest, false);
+    member.exchange.take_from_preview(&member.cx, manifest.root());
+    member.exchange.arrived(manifest.root()).iter().map(|chunk| chunk.as_ref().map(|chunk| chunk.hash())).collect()
+}
+
+#[test]
+fn a_draft_takes_only_those_chunks_of_a_preview_that_it_names() {
+    let (right, wrong) = (chunks(1.0), chunks(7.0));
+    assert_eq!(draft_after_preview(&right), [Some(right[0].hash()), Some(right[1].hash())]);
+    assert_eq!(draft_after_preview(&[wrong[0].clone(), right[1].clone()]), [None, Some(right[1].hash())]);
+}
+
+#[test]
+fn a_preview_takes_no_chunk_that_was_not_ordered() {
+    let Party { mut cx, mut exchange, uplink, .. } = Party::new(0);
+    let (root, _) = exchange.want_preview(&cx, Hash::of(b"set"), true);
+    for index in [0, CHUNKS] {
+        exchange.on_piece(&mut cx, &uplink, peer(1), root, index, &chunks(1.0)[0]);
+    }
+    assert!(!exchange.is_partial(root));
 }

@@ -49,6 +49,8 @@ pub enum RoundMessage {
     Standard(Option<Standard>),
     /// A sole decider's checker lacks so many chunks before it can take the draft's step. Since version 3003.
     Fetching(u64),
+    /// Keepers have begun to step this set, and its chunks may spread ahead of the draft. Since version 3003.
+    Preview(Hash),
 }
 
 /// See [`RoundMessage::Keeping`].
