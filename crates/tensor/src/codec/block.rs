@@ -1,7 +1,7 @@
 //! The block: the values that share a scale and a rotation, and so share their noise.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x8, i32x8, i32x16, mask32x8};
+use fearless_simd::{f32x8, f32x16, i32x8, i32x16, mask32x8};
 
 pub(super) const BLOCK_LEN: usize = 256;
 
@@ -75,12 +75,13 @@ pub(super) fn add_lanes<S: Simd>(row: f32x8<S>) -> f32 {
 #[inline(always)]
 pub(super) fn energy<S: Simd>(simd: S, block: &mut Block) -> f32 {
     // Four running totals, so that no addition waits for the one before.
-    let mut totals = [f32x8::splat(simd, 0.0); 4];
-    for four in rows(block).as_chunks::<4>().0 {
-        for (total, row) in totals.iter_mut().zip(four) {
-            let row = f32x8::from_slice(simd, row);
-            *total += row * row;
+    let mut pairs = [f32x16::splat(simd, 0.0); 2];
+    for four in block.as_chunks::<32>().0 {
+        for (totals, rows) in pairs.iter_mut().zip(four.as_chunks::<16>().0) {
+            let rows = f32x16::from_slice(simd, rows);
+            *totals += rows * rows;
         }
     }
-    add_lanes((totals[0] + totals[1]) + (totals[2] + totals[3]))
+    let ((first, second), (third, fourth)) = (pairs[0].split(), pairs[1].split());
+    add_lanes((first + second) + (third + fourth))
 }

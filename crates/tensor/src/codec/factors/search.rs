@@ -5,6 +5,7 @@ use fearless_simd::{Simd, dispatch};
 use super::products::{add_outer, dot, dots};
 use crate::codec::level::level;
 use crate::codec::noise::draw;
+use crate::scratch::Scratch;
 
 /// With one pass the rest of a real gradient has a tenth more noise.
 const PASSES: usize = 2;
@@ -34,7 +35,7 @@ impl<'a> Rows<'a> {
         let uniform = |at| draw(seed, at as u64) as i64 as f32 / i64::MAX as f32;
         let mut left: Vec<f32> = (0..rank * self.height).map(uniform).collect();
         for _ in 0..PASSES {
-            let right = self.right_for(&left);
+            let right = self.aligned_right_for(&left);
             left.fill(0.0);
             dispatch!(level(), simd => {
                 let mut products = vec![0.0; rank];
@@ -52,8 +53,13 @@ impl<'a> Rows<'a> {
 
     /// The right factor that goes best with these orthonormal directions.
     pub fn right_for(&self, left: &[f32]) -> Vec<f32> {
+        self.aligned_right_for(left).to_vec()
+    }
+
+    fn aligned_right_for(&self, left: &[f32]) -> Scratch<f32> {
         let rank = left.len() / self.height;
-        let (mut right, mut factors) = (vec![0.0; rank * self.width], vec![0.0; ROWS_AT_ONCE * rank]);
+        let (mut right, mut factors) = (Scratch::new(rank * self.width), vec![0.0; ROWS_AT_ONCE * rank]);
+        right.fill(0.0);
         dispatch!(level(), simd => for rows in self.rows.chunks(ROWS_AT_ONCE) {
             for (factors, &(row, inverse, _)) in factors.chunks_mut(rank).zip(rows) {
                 for (at, factor) in factors.iter_mut().enumerate() {
