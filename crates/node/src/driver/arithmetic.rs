@@ -7,7 +7,7 @@ use swarmstep_protocol::{Charter, Event, JobId, Weight};
 use swarmstep_tensor::{Shard, Stage, StepOrder};
 
 use super::cores;
-use super::optimizing::{Goal, Job, Pool};
+use super::optimizing::{Goal, Job, Means, Pool};
 use super::replaying::Replay;
 use super::stepping::{self, Step};
 use super::worker::{Reports, Worker, measured, timed};
@@ -58,18 +58,23 @@ pub(super) fn spawn(
 ) -> io::Result<Worker<Task>> {
     let shards = charter.shards();
     let pool = charter.model.steps_at_owners().then(|| Pool::start(&charter.model)).transpose()?;
+    let means = Means::default();
     Worker::spawn("arithmetic", reports, move |task: Task, reports| {
         timed(task.summary(&shards), || match task {
             Task::Sum { job, columns, divisor, stage, charter } => {
                 // Each column's parts are let go as soon as they are summed.
-                let sums = cores::map(&charter.model, columns, |_, (index, pages)| {
+                let sum = |(index, pages): (u32, Vec<Page>)| {
                     let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
                     let even = parts
                         .first()
                         .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
                     let sum = || measured(charter.sum(index, &parts, divisor, stage));
                     even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
-                });
+                };
+                let sums = match &pool {
+                    Some(pool) => pool.map(columns, sum),
+                    None => cores::map(&charter.model, columns, |_, column| sum(column)),
+                };
                 match sums.into_iter().collect::<Result<_, _>>() {
                     // Their senders will not send them again, so only a peer that goes gets its chunks to another owner.
                     Err(SumError::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
@@ -78,11 +83,12 @@ pub(super) fn spawn(
             }
             Task::Shards(jobs) => {
                 let shard = |job: &Job| &shards[job.parts.shard as usize];
-                let work = |job| work_on_shard(&charter, shard(&job), job, &counters, reports);
+                let work = |job| work_on_shard(&charter, shard(&job), job, (&counters, &means), reports);
                 pool.as_ref().expect("the run has shards").work_through(jobs, |job| shard(job).cost(), work);
             }
             Task::Replay(job, replay) => reports.finish_with(job, "replay steps", replay.take(&charter.model, &shelf)),
             Task::Step(job, step, charter) => {
+                means.forget();
                 let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
                 reports.finish_with(job, "take a step", next);
             }
@@ -94,18 +100,18 @@ fn work_on_shard(
     charter: &Charter,
     shard: &Shard,
     Job { id: job, parts, goal }: Job,
-    counters: &Counters,
+    shared: (&Counters, &Means),
     reports: &Reports,
 ) {
     let result = match goal {
-        Goal::Length { less_noise } => parts.measure(&charter.model, shard, less_noise, counters).map(|length| {
+        Goal::Length { less_noise } => parts.measure(&charter.model, shard, less_noise, shared).map(|length| {
             reports.send(Ok(Event::Measured { job, length }));
             Vec::new()
         }),
         Goal::Step { state, number, clip, charter } => {
             let (format, threads) = (charter.codec.format(Stage::Update), cores::threads_here(&charter.model));
             let order = StepOrder { number, clip, format, seed: 0, threads };
-            parts.optimize(&charter.model, shard, state, &order, counters)
+            parts.optimize(&charter.model, shard, state, &order, shared)
         }
     };
     match result {

@@ -1,8 +1,9 @@
 //! An owner's work in a run that steps at its owners: each shard's mean gradient, and its length or its step.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -37,6 +38,27 @@ pub(super) struct Parts {
     pub divisor: Weight,
 }
 
+/// The mean of each shard that was measured and has yet to be stepped, so that a run which clips sums it only once.
+#[derive(Default)]
+pub(super) struct Means(Mutex<BTreeMap<u32, Mean>>);
+
+struct Mean {
+    /// See [`Parts::id`].
+    of: Hash,
+    chunks: Vec<Chunk>,
+}
+
+impl Means {
+    /// Those of a round that has ended would stay for as long as others keep their shards.
+    pub(super) fn forget(&self) {
+        self.lock().clear();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<u32, Mean>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 /// The protocol only holds it, so it is never hashed, sent or shelved.
 struct Kept(ShardState);
 
@@ -61,13 +83,18 @@ impl From<ShardParts> for Parts {
     }
 }
 
-/// The threads that work on an owner's shards.
+/// The threads that work on an owner's sums and shards. They last, and so does their working memory.
 pub(super) struct Pool(ThreadPool);
 
 impl Pool {
     pub(super) fn start(model: &Model) -> io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(cores::threads_here(model));
         builder.thread_name(|_| "optimizer".into()).build().map(Self).map_err(io::Error::other)
+    }
+
+    /// What `work` makes of each item, in order.
+    pub(super) fn map<T: Send, U: Send>(&self, items: Vec<T>, work: impl Fn(T) -> U + Send + Sync) -> Vec<U> {
+        self.0.install(|| items.into_par_iter().with_max_len(1).map(work).collect())
     }
 
     /// Each thread takes whole shards, the dearest first, since much of a step cannot be shared. One that finds none
@@ -88,12 +115,14 @@ impl Parts {
         model: &Model,
         shard: &Shard,
         less_noise: bool,
-        counters: &Counters,
+        (counters, means): (&Counters, &Means),
     ) -> Result<f32, Error> {
-        let divisor = f64::from(self.divisor.divisor());
+        let (divisor, index, of) = (f64::from(self.divisor.divisor()), self.shard, self.id());
         let (mean, noise) =
             self.mean(model, shard, counters, |part| if less_noise { part.noted_noise() } else { 0.0 })?;
-        Ok(model.shard_length(shard, &mean, noise.iter().map(|it| it / divisor.powi(2)).sum()))
+        let length = model.shard_length(shard, &mean, noise.iter().map(|it| it / divisor.powi(2)).sum());
+        means.lock().insert(index, Mean { of, chunks: mean });
+        Ok(length)
     }
 
     /// The shard's chunks of the step, and then its next state.
@@ -103,12 +132,22 @@ impl Parts {
         shard: &Shard,
         state: Option<Payload>,
         order: &StepOrder,
-        counters: &Counters,
+        (counters, means): (&Counters, &Means),
     ) -> Result<Vec<Payload>, Error> {
-        let (mean, _) = self.mean(model, shard, counters, |_| 0.0)?;
+        let measured_mean = means.lock().remove(&self.shard);
+        let mean = match measured_mean.filter(|mean| mean.of == self.id()) {
+            Some(mean) => mean.chunks,
+            None => self.mean(model, shard, counters, |_| 0.0)?.0,
+        };
         let state = state.as_ref().map(|it| &it.contents::<Kept>().0);
         let (step, next) = counters.charge(Labour::Step, || model.step_shard(shard, state, mean, order))?;
         Ok(step.into_iter().map(measured).chain([Payload::new(Kept(next))]).collect())
+    }
+
+    /// It covers all that their mean depends on.
+    fn id(&self) -> Hash {
+        let hashes = Vec::from_iter(self.columns.iter().map(|pages| Vec::from_iter(pages.iter().map(Page::hash))));
+        Hash::of_value("parts of a shard", &(hashes, self.divisor.divisor()))
     }
 
     /// For each chunk, the mean, and the sum of its parts' `noise`.
@@ -129,5 +168,35 @@ impl Parts {
             Ok((mean, parts.iter().map(&noise).sum::<f64>()))
         });
         means.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_protocol::Samples;
+    use swarmstep_tensor::Schedule;
+
+    use super::*;
+
+    #[test]
+    fn a_step_takes_the_mean_that_was_measured_only_if_its_parts_and_divisor_are_the_same() {
+        let model = Model::for_owners([("matrix".into(), vec![2, 2])], Schedule::constant(0.1));
+        let parts = |first: f32, samples| {
+            let columns = vec![vec![Page::new(Chunk::from_values(vec![first, 2e-6, 3e-6, 4e-6]))]];
+            Parts { shard: 0, columns, divisor: Samples(samples).into() }
+        };
+        let order = StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1 };
+        let step_after = |measured: Option<Parts>| {
+            let (counters, means, shard) = (Counters::default(), Means::default(), &model.shards()[0]);
+            measured.map(|parts| parts.measure(&model, shard, false, (&counters, &means)).unwrap());
+            let summed_s = counters.cpu().sum_s;
+            let output = parts(1e-6, 1).optimize(&model, shard, None, &order, (&counters, &means)).unwrap();
+            assert!(means.lock().is_empty());
+            (output[1].contents::<Kept>().0.clone(), counters.cpu().sum_s > summed_s)
+        };
+        let (due, _) = step_after(None);
+        assert_eq!(step_after(Some(parts(1e-6, 1))), (due.clone(), false));
+        assert_eq!(step_after(Some(parts(9e-6, 1))).0, due);
+        assert_eq!(step_after(Some(parts(1e-6, 2))).0, due);
     }
 }
