@@ -77,6 +77,8 @@ pub enum Entry {
     Offered(Box<Offered>),
     /// The peer leaves a round in which it has sent so much of one of its contributions.
     Uploaded { id: Name, epoch: u64, bytes: u64, whole_bytes: u64 },
+    /// The peer, as the round's leader, has planned an epoch.
+    Planned { epoch: u64, window_s: f64, epoch_s: f64, tail_s: f64, turn_s: Option<f64> },
     /// A seal exists.
     Sealed(Box<Sealed>),
     /// The peer has stepped, in time with the swarm.

@@ -67,6 +67,8 @@ struct ReportTimers {
     /// `None` until its members have reported any norm.
     census: Option<ReportTimer<Census>>,
     receipt: ReportTimer<Option<Hash>>,
+    /// By how many there are.
+    means: ReportTimer<usize>,
 }
 
 impl Delegate {
@@ -170,6 +172,11 @@ impl Delegate {
         let forecasts = if group.is_some() { (2 * gap).max(HEARTBEAT / 2) } else { HEARTBEAT };
         let heartbeat = self.follower.heartbeat(gap).min(forecasts);
         let proofs = (self.owner.vouched(), gist.as_ref().and_then(|(counts, ..)| counts.receipt), report.clone());
+        if let Some(group) = group.filter(|group| self.follower.answered && group.means().next().is_some())
+            && self.report_timers.means.is_due(cx, CENSUS_REPEAT, group.means().count(), false)
+        {
+            cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::GroupMeans(group.means().collect()));
+        }
         if !self.report_timers.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), may_own, gist)) {
             return;
         }

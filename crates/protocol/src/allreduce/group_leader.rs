@@ -25,6 +25,7 @@ use crate::types::plan::Plan;
 use crate::types::progress::{Curve, FIRST_HORIZON, Outlook, Pace};
 use crate::types::receipt::{Receipt, ReceiptError, Set, Terms};
 use crate::types::roster::PeerInfo;
+use crate::types::schedule::{Means, Schedule};
 use crate::types::time::{Time, ms};
 use crate::types::timing::SILENCE;
 use crate::wire::message::{
@@ -48,6 +49,7 @@ struct Entry {
     has_cut: bool,
     /// Samples a second, by its last pace in this round. A peer has no pace once it has cut its last contribution.
     rate: Option<f64>,
+    means: Option<Means>,
     /// Since when it has said that all it offered is uploaded.
     sent_at: Option<Time>,
     /// Since when it has said so of each contribution. A top-up does not start this again.
@@ -78,6 +80,7 @@ pub(crate) struct Word<'a> {
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub next_outlook: Outlook,
+    pub next_schedule: Option<Schedule>,
     /// In a swarm of several groups.
     pub standard: Option<&'a Standard>,
     pub median_norm: Option<MedianNorm>,
@@ -186,11 +189,22 @@ impl GroupLeader {
         taken_at.retain(|id, at| !is_resending && ids.contains(id) && *at > self.reducer.dealt_at());
         ids.into_iter().filter(|_| done).for_each(|id| _ = taken_at.entry(id).or_insert(cx.now));
         let rate = check_in.pace.map(Pace::rate).or(before.as_ref().and_then(|entry| entry.rate));
+        let means = before.as_ref().and_then(|entry| entry.means);
         let told = before.map(|entry| entry.told).unwrap_or_default();
         self.entries.insert(
             from,
-            Entry { check_in, seat, at: cx.now, has_cut, rate, sent_at, taken_at, fed_at, stuck_at, told },
+            Entry { check_in, seat, at: cx.now, has_cut, rate, means, sent_at, taken_at, fed_at, stuck_at, told },
         );
+    }
+
+    pub fn on_means(&mut self, from: PeerId, means: Means) {
+        self.entries.get_mut(&from).into_iter().for_each(|entry| entry.means = Some(means));
+    }
+
+    /// Those of the members on whom the swarm can count.
+    pub fn means(&self) -> impl Iterator<Item = Means> {
+        let sound = self.entries.values().filter(|it| it.seat.is_some() && !self.outliers.expects(&it.check_in.entry));
+        sound.filter_map(|entry| entry.means)
     }
 
     /// Whether a contribution may count here.
@@ -446,6 +460,9 @@ impl GroupLeader {
                         .map(|median| Screening { median, outliers }),
                     newcomers,
                 };
+                if let Some(schedule) = word.next_schedule {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Schedule(schedule));
+                }
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
             if let Some(preview) = entry.told.new_preview(word.preview.filter(|_| entry.seat.is_some())) {

@@ -9,6 +9,7 @@ use super::feeder::Feeder;
 use super::follower::Follower;
 use super::owner::Owner;
 use crate::runtime::context::Context;
+use crate::runtime::report_timer::ReportTimer;
 use crate::training::Offer;
 use crate::transfer::Uplink;
 use crate::types::ids::{Epoch, PeerKey, Samples, Seat};
@@ -16,8 +17,9 @@ use crate::types::norms::NormReport;
 use crate::types::plan::{Key, Plan};
 use crate::types::progress::{Dated, Outlook, Pace};
 use crate::types::roster::PeerInfo;
+use crate::types::schedule::Means;
 use crate::types::time::{Time, ms};
-use crate::types::timing::HEARTBEAT;
+use crate::types::timing::{HEARTBEAT, SILENCE};
 use crate::wire::message::{CheckIn, Entry, Lag, Level, Notice, RoundMessage};
 
 /// A guest is expected to catch up by itself within this long.
@@ -44,6 +46,10 @@ pub(crate) struct Status<'a> {
     pub mark: Epoch,
     pub pace: Option<Pace>,
     pub next_pace: Option<Pace>,
+    /// If it trains, and the round's leader plans the next epoch.
+    pub means: Option<Means>,
+    /// From the end of an epoch's uploads to its seal, lately.
+    pub tail: Duration,
     pub norms: NormReport,
     pub offers: &'a [Offer],
     pub uplink: &'a Uplink,
@@ -67,6 +73,7 @@ impl Status<'_> {
 pub(crate) struct Member {
     pub follower: Follower,
     cadence: Cadence<Option<Hash>, (Entry, bool, bool)>,
+    means_timer: ReportTimer<()>,
     /// How long before its upload ends that may be named in a set.
     pub head_start: Duration,
     /// Whether any leader has answered in this round.
@@ -89,6 +96,7 @@ impl Member {
         Self {
             follower: Follower::new(Key::Group(plan.home_of(cx.me.id)), cx.now),
             cadence: Cadence::default(),
+            means_timer: ReportTimer::default(),
             head_start: Duration::ZERO,
             matched: false,
             share: None,
@@ -102,7 +110,7 @@ impl Member {
 
     /// Starts afresh with a new leader, which knows nothing yet.
     pub fn on_new_leader(&mut self) {
-        self.cadence = Cadence::default();
+        (self.cadence, self.means_timer) = Default::default();
     }
 
     pub fn on_notice(&mut self, now: Time, seat: Option<Seat>, notice: &Notice) {
@@ -162,6 +170,12 @@ impl Member {
             let has_fed = self.sums.has_started() && self.sums.left() == 0;
             let check_in = CheckIn { group, entry, pace, next_pace, sending_for: backlog.into(), has_fed };
             cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::CheckIn(check_in));
+        }
+        // A leader that has answered has an entry to put them in.
+        if let Some(means) = status.means.filter(|_| pace.is_some() && self.follower.answered)
+            && self.means_timer.is_due(cx, 2 * SILENCE, (), false)
+        {
+            cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::Means(means));
         }
     }
 }

@@ -45,7 +45,7 @@ use crate::runtime::context::Context;
 use crate::runtime::detour::Detours;
 use crate::runtime::report_timer::ReportTimer;
 use crate::storage::Checkpoints;
-use crate::training::formats::{self, Situation};
+use crate::training::formats;
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
 use crate::types::ids::{Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
@@ -472,22 +472,14 @@ impl Peer {
         round.mates.extend(self.punching.fellows(&self.cx).filter(|_| round.seat.is_none()));
     }
 
-    fn planned_format(&self, round: &Round) -> Option<Format> {
-        let situation = Situation {
-            time_for: |bytes| self.uplink.time_for(bytes),
-            speed: (!round.mates.is_empty()).then(|| self.uplink.advertised()),
-            median_speed: round.plan.median_uplink,
-            open_for: self.training.open_times.usual(),
-            share: self.training.last_share(),
-            median_share: round.median_share,
-            seats: round.plan.roster.0.len(),
-        };
-        formats::planned(&self.cx.charter, &situation)
+    /// Whether its next contribution to a planned epoch would be a further one.
+    fn is_topping_up(&self, round: &Round) -> bool {
+        round.window_end().is_some() && !self.training.offers().is_empty()
     }
 
     /// How long a contribution cut now would take to reach its owners.
-    fn upload_time(&self, round: &Round, format: Option<Format>) -> Duration {
-        let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format));
+    fn upload_time(&self, round: &Round, format: Option<Format>, is_top_up: bool) -> Duration {
+        let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format), is_top_up);
         let margin = if format.is_some() { (sending / 2).clamp(CUT_MARGIN, FORECAST_DELAY) } else { CUT_MARGIN };
         sending + round.backlog(&self.cx, &self.uplink) + margin
     }
@@ -501,8 +493,16 @@ impl Peer {
         };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
         let may_train = mark.epoch() <= epoch && round.may_close(&self.cx);
-        let (outlook, upload) = (round.outlook_for_cut(self.cx.now), |format| self.upload_time(round, Some(format)));
-        let format = self.planned_format(round).map(|it| formats::for_now(&self.cx.charter, it, outlook, upload));
+        let means = round.means(&self.uplink, &self.training, CUT_MARGIN);
+        let parts = round.parts(&self.training, means);
+        let next_cut_in = self.training.open_times.seal_in(self.cx.now).zip(means).and_then(|(seal_in, means)| {
+            let upload = means.upload(self.cx.charter.upload_bytes(parts[1].format)) + means.encoding.get();
+            Some(round.next_close_in(self.cx.now, seal_in)?.saturating_sub(upload)).filter(|&cut_in| cut_in <= seal_in)
+        });
+        let is_top_up = self.is_topping_up(round);
+        let (outlook, upload) =
+            (round.outlook_for_cut(self.cx.now), |format| self.upload_time(round, Some(format), is_top_up));
+        let format = parts[0].format.map(|it| formats::for_now(&self.cx.charter, it, outlook, upload));
         let task = Task {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
             may_offer: may_train && mark.allows(epoch),
@@ -510,9 +510,12 @@ impl Peer {
             share: round.share(),
             seats: round.plan.roster.0.len(),
             format,
-            upload: self.upload_time(round, format),
+            upload: self.upload_time(round, format, is_top_up),
             backlog: round.backlog(&self.cx, &self.uplink),
             head_start: round.head_start(),
+            parts,
+            window: round.window_end().map(|at| at - self.cx.now),
+            next_cut_in,
         };
         self.training.advance(&mut self.cx, &task);
     }
@@ -520,8 +523,10 @@ impl Peer {
     fn advance_round(&mut self) -> Option<Outcome> {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
         let round = self.round.as_ref()?;
-        let (info, upload) = (self.info(), self.upload_time(round, self.planned_format(round)));
-        let next_upload = upload - round.backlog(&self.cx, &self.uplink);
+        let (info, means) = (self.info(), round.means(&self.uplink, &self.training, CUT_MARGIN));
+        let parts = round.parts(&self.training, means);
+        let upload = self.upload_time(round, parts[0].format, self.is_topping_up(round));
+        let next_upload = self.upload_time(round, parts[1].format, false) - round.backlog(&self.cx, &self.uplink);
         let ready = self.is_ready() || self.replica.is_ready() && self.leaders_unread();
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);
@@ -546,7 +551,12 @@ impl Peer {
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,
-            next_pace: self.training.next_pace(&self.cx, next_upload).filter(|_| !round.head_start().is_zero()),
+            next_pace: self
+                .training
+                .next_pace(&self.cx, next_upload)
+                .filter(|_| !round.head_start().is_zero() || round.window_end().is_some()),
+            means: means.filter(|_| parts[0].format.is_some() && self.cx.charter.speaks_3003()),
+            tail: self.training.open_times.tail(),
             norms: self.training.norms(&self.cx, pace.is_some()),
             offers: self.training.offers(),
             uplink: &self.uplink,
@@ -659,7 +669,9 @@ impl Peer {
     fn send_filler(&mut self) -> Option<()> {
         // The guest of a lone peer needs its speed too, to tell which of the two links is the slow one.
         let needs_speed = |round: &Round| round.seat.is_some() || round.plan.roster.0.len() == 1;
-        let round = self.round.as_ref().filter(|round| needs_speed(round) && self.uplink.wants_filler(&self.cx))?;
+        let round = self.round.as_ref().filter(|round| {
+            needs_speed(round) && self.uplink.wants_filler(&self.cx, self.training.open_times.usual())
+        })?;
         let chunk = self.replica.offered()?.state.first()?.clone();
         let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id) && !self.cx.detours.lead_to(mate.id));
         let heard = heard.filter(|mate| self.uplink.is_open_to(&self.cx, mate.id));

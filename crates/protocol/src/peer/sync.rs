@@ -202,8 +202,10 @@ impl Peer {
     fn move_on(&mut self, informer: PeerId, before: Rank, plan: Option<(Arc<Plan>, Duration)>) {
         let (left, tip) = (self.round.take(), self.replica.tip().clone());
         left.iter().for_each(|round| round.note_uploads(&mut self.cx, self.training.offers()));
-        self.uplink.left_out =
-            left.as_ref().is_some_and(|round| round.seat.is_some()) && self.training.offers().is_empty();
+        if left.as_ref().is_none_or(|round| round.parent.closed != tip.closed) {
+            let had_seat = left.as_ref().is_some_and(|round| round.seat.is_some());
+            self.uplink.left_out = had_seat && self.training.offers().is_empty();
+        }
         self.follow_course();
         self.training.follow(&mut self.cx, &self.replica.chain);
         self.keeper.follow(self.cx.me.id.key, &self.replica.chain);

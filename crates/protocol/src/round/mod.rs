@@ -34,14 +34,16 @@ use crate::commit::decider::Decider;
 use crate::commit::decision;
 use crate::replica::Replica;
 use crate::runtime::context::Context;
-use crate::training::{Offer, formats};
+use crate::training::formats::{self, Part};
+use crate::training::{Offer, Training};
 use crate::transfer::{Exchange, Uplink};
 use crate::types::chain::Chain;
-use crate::types::ids::{Contact, Epoch, PeerKey, Samples, Seat};
+use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerKey, Samples, Seat};
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
 use crate::types::roster::Roster;
+use crate::types::schedule::{Ladder, Means, Planner, Schedule};
 use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::wire::message::{Lag, Level, Turnout};
@@ -73,10 +75,12 @@ pub(crate) struct Round {
     pub entered_at: Time,
     /// The members of its group that it can dial or has punched a hole to, from whom it fetches updates first.
     pub mates: Vec<Contact>,
-    /// See [`formats::Situation::median_share`].
-    pub median_share: Option<Samples>,
+    /// If the codec leaves a choice of formats.
+    ladder: Option<Ladder>,
     pub past: Past,
     timetable: Timetable,
+    /// See [`time_to_serve`](Self::time_to_serve).
+    serving: Duration,
     /// The states that this epoch's gradients may be computed on.
     bases: Vec<Hash>,
     /// When it began, or was last known to work by whoever told this peer of it.
@@ -129,9 +133,10 @@ impl Round {
             seat,
             entered_at: cx.now,
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
-            median_share: chain.last_update().and_then(formats::median_share),
+            ladder: Ladder::new(&cx.charter, plan.roster.0.len(), chain.last_update().and_then(formats::median_share)),
             past: Past::default(),
-            timetable: Timetable::new(cx.now, &cx.charter, &plan),
+            serving: Duration::ZERO,
+            timetable: Timetable::new(cx.now, &cx.charter, &plan, None),
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,
             working: None,
@@ -174,6 +179,9 @@ impl Round {
         let restarts_for_voters =
             if is_same_epoch { left.past.restarts_for_voters + u32::from(was_for_voters) } else { 0 };
         self.past = Past { long_rounds, restarts, restarts_for_voters, ..left.past };
+        let schedule = left.timetable.next.filter(|_| !is_same_epoch).or(left.timetable.schedule);
+        self.timetable = Timetable::new(cx.now, &cx.charter, &self.plan, schedule.filter(|_| self.ladder.is_some()));
+        self.serving = self.time_to_serve();
         if self.parent.round == left.plan.id && self.parent.update.is_some() {
             let sum_bytes = left.member.owner.slice().len() as u64 * cx.charter.chunk_bytes(Level::Swarm.parts());
             self.timetable.follow(left.member.follower.next_outlook.at(cx.now), sum_bytes);
@@ -225,9 +233,56 @@ impl Round {
         self.timetable.head_start(self.past.dropouts.churn)
     }
 
-    /// See [`Timetable::time_for`].
-    pub fn time_to_upload(&self, uplink: &Uplink, bytes: u64) -> Duration {
-        self.timetable.time_for(self.past.dropouts.churn, uplink, bytes)
+    /// See [`Timetable::time_for`]. Everybody waits for a top-up, so that takes only what its link needs.
+    pub fn time_to_upload(&self, uplink: &Uplink, bytes: u64, is_top_up: bool) -> Duration {
+        let time = if is_top_up { Timetable::sending } else { Timetable::time_for };
+        time(&self.timetable, self.past.dropouts.churn, uplink, bytes)
+    }
+
+    /// What this peer can do, once it has measured its link. One that has nobody to send to needs no time for that.
+    pub fn means(&self, uplink: &Uplink, training: &Training, margin: Duration) -> Option<Means> {
+        let speed = if self.mates.is_empty() { BytesPerSecond(u32::MAX) } else { uplink.upload_speed() };
+        let delay = (self.timetable.sending(self.past.dropouts.churn, uplink, 0) + margin).into();
+        let serving = self.serving.saturating_sub(training.open_times.tail()).into();
+        let (rate, lag, encoding) = training.timings();
+        (speed.0 > 0).then_some(Means { speed, delay, serving, rate, lag: lag.into(), encoding: encoding.into() })
+    }
+
+    /// For how long in each epoch this peer passes the update on. Most others can have it only from the strong peers that
+    /// they can reach, and cannot train until they do.
+    fn time_to_serve(&self) -> Duration {
+        let is_strong = |seat| {
+            let group = self.plan.home_of(self.plan.contact(seat).id);
+            self.plan.serves_group(seat) && self.plan.info(seat).uplink.0 >= self.plan.strong_uplink(group)
+        };
+        if self.seat.is_some_and(is_strong) { self.timetable.spreading } else { Duration::ZERO }
+    }
+
+    /// When the next epoch's uploads should have ended, from now, if this one is sealed in so long.
+    pub fn next_close_in(&self, now: Time, seal_in: Duration) -> Option<Duration> {
+        let forecast = self.member.follower.next_outlook.at(now).within()?;
+        Some(forecast.max(seal_in + self.next_schedule()?.window.get()))
+    }
+
+    /// This peer's part in this epoch, and in the next as far as that is known.
+    pub fn parts(&self, training: &Training, means: Option<Means>) -> [Part; 2] {
+        let Some(ladder) = &self.ladder else { return Default::default() };
+        let unplanned = || {
+            let window = self.timetable.unplanned_window(training.open_times.usual());
+            Part::unplanned(ladder, window, training.last_share(), means)
+        };
+        [self.timetable.schedule, self.next_schedule()]
+            .map(|schedule| schedule.map_or_else(unplanned, |schedule| Part::of(ladder, schedule, means)))
+    }
+
+    /// The plan for the next epoch, or this one's until that is made.
+    pub fn next_schedule(&self) -> Option<Schedule> {
+        self.timetable.next.or(self.timetable.schedule)
+    }
+
+    /// See [`Timetable::window_end`].
+    pub fn window_end(&self) -> Option<Time> {
+        self.timetable.window_end()
     }
 
     /// See [`Notice::share`](crate::wire::message::Notice::share).
@@ -304,6 +359,7 @@ impl Round {
             swarm_layout: delegate.layout.as_ref(),
             outlook,
             next_outlook: delegate.follower.next_outlook.at(cx.now),
+            next_schedule: self.timetable.next,
             standard: delegate.standard.as_ref(),
             median_norm: delegate.median_norm,
             last_median_norm: self.past.median_norm,
@@ -329,7 +385,12 @@ impl Round {
             return;
         }
         leader.awaits_checker = self.checkers.are_fetching(cx, &self.plan);
+        leader.window = self.timetable.window_end().map(|at| (at, self.member.head_start));
         leader.advance(cx, &self.plan, exchange, &mut self.bequest);
+        if let Some(ladder) = &self.ladder {
+            let (target, staleness) = (cx.charter.target, cx.charter.staleness.epochs());
+            leader.plan_next(cx, &Planner { ladder, target, staleness, tail: status.tail });
+        }
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);
         if leader.followers().count() > 1 {

@@ -14,6 +14,7 @@ use crate::transfer::Uplink;
 use crate::types::charter::Charter;
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
+use crate::types::schedule::Schedule;
 use crate::types::time::{Time, ms};
 use crate::types::timing::SILENCE;
 use crate::wire::message::Churn;
@@ -28,6 +29,8 @@ const QUICK_UPLOADS_LEAD: f64 = 1.3;
 /// Where summing takes more than this part of an upload, the owners' links are full anyway. To overlap would then only
 /// hold up updates and stragglers.
 const MOST_SUMMING: f64 = 0.75;
+/// With no plan, a link uploads for this share of the time from a seal to the next close.
+const UNPLANNED_SHARE: f64 = 0.9;
 /// A shorter head start would be lost in the error of the members' estimates.
 const LEAST_HEAD_START: Duration = ms(500);
 
@@ -40,15 +43,23 @@ pub(super) struct Timetable {
     foreseen: Option<Time>,
     /// How much of its group's sum this peer had to send in that round.
     sum_bytes: u64,
+    /// How long those who can be reached need to give an update to those who cannot.
+    pub spreading: Duration,
+    /// The plan for this epoch, and for the next once that is made.
+    pub schedule: Option<Schedule>,
+    pub next: Option<Schedule>,
 }
 
 impl Timetable {
-    pub fn new(now: Time, charter: &Charter, plan: &Plan) -> Self {
-        let typical_upload = typical_upload(charter, plan.median_uplink);
+    pub fn new(now: Time, charter: &Charter, plan: &Plan, schedule: Option<Schedule>) -> Self {
+        let window = schedule.map_or(Duration::MAX, |schedule| schedule.window.get());
+        let typical_upload = typical_upload(charter, plan.median_uplink).min(window);
         let owners = plan.groups.iter().flat_map(|group| &group.seats).filter(|&&seat| plan.serves_group(seat));
         let bytes_per_s: f64 = owners.map(|&seat| f64::from(plan.info(seat).uplink.0)).sum();
         let bytes = plan.groups.len() as f64 * charter.bytes(Stage::GroupSum) as f64;
         let summing = Duration::from_secs_f64(SUMMING_OVER_SENDING * bytes / bytes_per_s.max(1.0));
+        let hidden = plan.roster.0.len() - plan.servers.len();
+        let spreading = hidden as f64 * charter.bytes(Stage::Update) as f64 / bytes_per_s.max(1.0);
         let has_room = summing <= typical_upload.mul_f64(MOST_SUMMING);
         let summing = if charter.upload_formats().next().is_some() { summing.mul_f64(FITTED_SUMMING) } else { summing };
         let head_start = Some(summing.min(typical_upload / 2)).filter(|&time| has_room && time >= LEAST_HEAD_START);
@@ -58,14 +69,28 @@ impl Timetable {
             head_start: head_start.unwrap_or_default(),
             foreseen: None,
             sum_bytes: 0,
+            spreading: Duration::from_secs_f64(if bytes_per_s > 0.0 { spreading } else { 0.0 }),
+            schedule,
+            next: None,
         }
     }
 
     /// Takes what the round that sealed the last epoch expected of this one, and what this peer sent of its sums.
     pub fn follow(&mut self, outlook: Outlook, sum_bytes: u64) {
-        // No upload could begin before now, so a typical link must not take itself for late.
-        self.foreseen = outlook.within().map(|within| self.entered_at + within.max(self.typical_upload));
+        // No upload could begin before now, so none that fits the window must take itself for late.
+        let window = self.schedule.map_or(self.typical_upload, |schedule| schedule.window.get());
+        self.foreseen = outlook.within().map(|within| self.entered_at + within.max(window));
         self.sum_bytes = sum_bytes;
+    }
+
+    /// Until when the epoch takes uploads even if it has its target, if it was planned.
+    pub fn window_end(&self) -> Option<Time> {
+        Some(self.entered_at + self.schedule?.window.get())
+    }
+
+    /// How long an upload may take in an epoch that was not planned, if epochs have lately been `open` for so long.
+    pub fn unplanned_window(&self, open: Duration) -> Duration {
+        open.mul_f64(UNPLANNED_SHARE).max(self.typical_upload + SILENCE / 2)
     }
 
     /// There is none while owners keep dropping out, since few uploads then end when they were expected to.
@@ -83,9 +108,12 @@ impl Timetable {
     /// How long before the close to begin an upload. An owner's sums need the same uplink, and a quick upload must be
     /// well under way when the sets are named.
     pub fn time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
-        let head_start = self.head_start(churn);
-        let sums = uplink.speed().time_for(self.sum_bytes).min(head_start);
-        (uplink.time_for(bytes) + sums).max(head_start.mul_f64(QUICK_UPLOADS_LEAD))
+        self.sending(churn, uplink, bytes).max(self.head_start(churn).mul_f64(QUICK_UPLOADS_LEAD))
+    }
+
+    /// For how long that takes the uplink.
+    pub fn sending(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
+        uplink.time_for(bytes) + uplink.speed().time_for(self.sum_bytes).min(self.head_start(churn))
     }
 }
 
@@ -102,7 +130,7 @@ mod tests {
     fn timetable(uplink: u32) -> Timetable {
         let charter = Charter { model: Model::flat(1_000_000, 1.0), ..Charter::clone(&CHARTER) };
         let roster = Roster::default().succeed((0..16).map(|index| info(index, true, uplink)), Epoch(0));
-        Timetable::new(Time::default(), &charter, &Plan::new(Hash::default(), 0, roster))
+        Timetable::new(Time::default(), &charter, &Plan::new(Hash::default(), 0, roster), None)
     }
 
     fn due(within_ms: u64) -> Outlook {

@@ -1,6 +1,7 @@
 //! Passes a round's messages and chunks to and from the roles that they concern.
 
 use super::Round;
+use crate::allreduce::leading::MAX_ENTRIES;
 use crate::allreduce::round_leader::{Draft, Dropouts};
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
@@ -11,6 +12,7 @@ use crate::types::payload::Payload;
 use crate::types::plan::Key;
 use crate::types::progress::{Dated, Outlook};
 use crate::types::receipt::Terms;
+use crate::types::schedule::Means;
 use crate::types::time::Time;
 use crate::wire::action::JobId;
 use crate::wire::message::{Level, Part, RoundMessage};
@@ -99,6 +101,19 @@ impl Round {
                     self.preview = Some(set);
                 }
             }
+            RoundMessage::Means(means) if means.is_well_formed() => {
+                self.group_leader.iter_mut().for_each(|leader| leader.on_means(from, means));
+            }
+            RoundMessage::GroupMeans(all) if all.len() <= MAX_ENTRIES && all.iter().all(Means::is_well_formed) => {
+                if let Some(leader) = &mut self.round_leader {
+                    leader.on_means(from, all);
+                }
+            }
+            RoundMessage::Schedule(schedule) => {
+                if self.is_led_by(from) {
+                    self.timetable.next = Some(schedule);
+                }
+            }
             RoundMessage::Fetching(lacking) => self.checkers.on_fetching(cx, plan.seat_of(from), lacking),
             RoundMessage::Keeping(report) if report.is_well_formed(cx.shards.len()) => {
                 if let (Some(leader), Some(seat)) = (&mut self.round_leader, plan.seat_of(from)) {
@@ -130,6 +145,8 @@ impl Round {
             | RoundMessage::Brief(_)
             | RoundMessage::Draft(_)
             | RoundMessage::Rehearsed(..)
+            | RoundMessage::Means(_)
+            | RoundMessage::GroupMeans(_)
             | RoundMessage::Keeping(_)
             | RoundMessage::Standard(_)
             | RoundMessage::Norm(..) => cx.refuse(Some(from), Refusal::Malformed),

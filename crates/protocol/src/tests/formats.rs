@@ -3,7 +3,7 @@
 use swarmstep_tensor::{Among, Bits, Chunk, Codec, Coded, Format, Model, Stage};
 
 use crate::fixtures::{CHARTER, chunks, closing, contribution, sealed, update};
-use crate::training::formats::{Situation, for_now, planned};
+use crate::training::formats::for_now;
 use crate::types::progress::Outlook;
 use crate::types::time::ms;
 use crate::*;
@@ -22,51 +22,6 @@ fn charter(parameters: u64) -> Charter {
 
 fn mbit(speed: u32) -> BytesPerSecond {
     BytesPerSecond(speed * 125_000)
-}
-
-/// What one of 100 peers plans at 400M parameters, where the median uplink is 35 Mbit/s.
-fn plan(up_mbit: Option<u32>, open_s: u64, share: u64) -> String {
-    plan_among(80, up_mbit, open_s, share)
-}
-
-fn plan_among(median_share: u64, up_mbit: Option<u32>, open_s: u64, share: u64) -> String {
-    let situation = Situation {
-        time_for: |bytes| mbit(up_mbit.unwrap_or(0)).time_for(bytes),
-        speed: up_mbit.map(mbit),
-        median_speed: mbit(35),
-        open_for: ms(1000 * open_s),
-        share: Some(Samples(share)),
-        median_share: Some(Samples(median_share)),
-        seats: 100,
-    };
-    planned(&charter(400_000_000), &situation).unwrap().to_string()
-}
-
-#[test]
-fn a_slow_link_plans_the_finest_format_that_an_epoch_has_time_for() {
-    assert_eq!([1, 14, 28, 600].map(|open_s| plan(Some(10), open_s, 80)), ["1of64", "1of32", "1of8", "1bit"]);
-}
-
-#[test]
-fn a_typical_link_does_not_give_up_accuracy_to_short_epochs() {
-    assert_eq!([30, 300].map(|up_mbit| plan(Some(up_mbit), 1, 80)), ["1bit"; 2]);
-}
-
-#[test]
-fn few_samples_and_an_unmeasured_link_get_few_bytes_and_a_lone_peer_the_most() {
-    assert_eq!([2, 15, 40].map(|share| plan(Some(300), 14, share)), ["1of64", "1of16", "1bit"]);
-    assert_eq!([Some(0), None].map(|up_mbit| plan(up_mbit, 14, 80)), ["1of64", "1bit"]);
-}
-
-#[test]
-fn beside_servers_a_home_sends_what_the_epoch_has_time_for_and_is_not_waited_for() {
-    assert_eq!([14, 8].map(|open_s| plan_among(10, Some(35), open_s, 10)), ["1bit", "1of8"]);
-}
-
-#[test]
-fn many_samples_get_a_second_bit_if_there_is_time_for_it() {
-    assert_eq!([1000, 35].map(|up_mbit| plan(Some(up_mbit), 14, 2000)), ["2bit", "1bit"]);
-    assert_eq!(plan(Some(1000), 14, 300), "1bit");
 }
 
 #[test]

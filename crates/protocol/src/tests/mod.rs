@@ -18,6 +18,7 @@ mod placement;
 mod plan;
 mod progress;
 mod roster;
+mod schedule;
 mod seal;
 mod training;
 mod weight;

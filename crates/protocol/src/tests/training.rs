@@ -43,6 +43,9 @@ impl Rig {
                 upload,
                 backlog,
                 head_start,
+                parts: Default::default(),
+                window: None,
+                next_cut_in: None,
             };
             self.training.advance(&mut self.cx, &task);
             match self.cx.actions.pop_front() {

@@ -1,78 +1,63 @@
-//! Chooses the format of a contribution, where the run's codec leaves a choice.
+//! Chooses the format of this peer's contribution, where the run's codec leaves a choice.
 //!
-//! A coarser format arrives sooner, but adds noise and so counts for less. The epoch waits for the typical link, which
-//! keeps the update's noise about the same in any swarm. Slower links send what they can in that time.
-//! journal/small-codes.md has the measurements behind these numbers.
+//! It follows the epoch's [`Schedule`], and falls to a coarser format if it is late anyway.
 
 use std::time::Duration;
 
-use swarmstep_tensor::{Format, Stage};
+use swarmstep_tensor::Format;
 
 use crate::types::charter::Charter;
 use crate::types::contribution::Contribution;
 use crate::types::ids::{BytesPerSecond, Samples};
 use crate::types::progress::Outlook;
+use crate::types::schedule::{Ladder, Means, Schedule};
 use crate::types::seal::Update;
 use crate::types::time::ms;
 
-/// A link is typical from this share of the roster's median speed up.
-const TYPICAL_SPEED: f64 = 0.7;
-/// The share of the time from a seal to the next close that a slower link plans to upload for.
-const UPLOAD_SHARE: f64 = 0.9;
-/// An upload that takes no longer is not worth making smaller.
-const SHORT_UPLOAD: Duration = ms(2000);
-/// The epoch does not wait for a peer with less than this part of the mean share of the samples. With less than this part
-/// of the median too, it sends fewer bytes, in proportion. Beside a few servers, every home is far below the mean.
-const FEW_SAMPLES: f64 = 0.5;
-/// From this many times the mean share, a second bit buys more than the first does at the mean.
-const MANY_SAMPLES: f64 = 4.0;
 /// How late a contribution may be that the forecast does not count on.
 const UNPLANNED_SLACK: Duration = ms(300);
 
-/// What a peer knows when it plans its next contribution.
-pub(crate) struct Situation<F> {
-    /// How long its uplink takes for so many bytes.
-    pub time_for: F,
-    /// Zero if it has not been measured yet. `None` if this peer has nobody to send to.
-    pub speed: Option<BytesPerSecond>,
-    pub median_speed: BytesPerSecond,
-    /// See [`OpenTimes::usual`](super::open_times::OpenTimes::usual).
-    pub open_for: Duration,
-    /// Its share of the target, if it has been told one.
-    pub share: Option<Samples>,
-    /// The size of the median contribution to the last update.
-    pub median_share: Option<Samples>,
-    pub seats: usize,
+/// This peer's part in an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Part {
+    /// The format that the forecast should count on. `None` if the codec leaves no choice.
+    pub format: Option<Format>,
+    /// Whether even that would not arrive within the window.
+    pub sits_out: bool,
+    /// How many samples the epoch has use for, if not all.
+    pub samples: Option<Samples>,
 }
 
-/// The format that the forecast should count on. `None` if the codec leaves no choice.
-pub(crate) fn planned(charter: &Charter, situation: &Situation<impl Fn(u64) -> Duration>) -> Option<Format> {
-    let mut formats = charter.upload_formats();
-    let coarsest = formats.clone().last()?;
-    let Some(speed) = situation.speed else { return formats.next() };
-    let is_typical = f64::from(speed.0) >= TYPICAL_SPEED * f64::from(situation.median_speed.0);
-    let time = situation.open_for.mul_f64(UPLOAD_SHARE).max(SHORT_UPLOAD);
-    let mean = charter.target.0 as f64 / situation.seats as f64;
-    let [share, median] = [situation.share, situation.median_share].map(|it| it.map_or(mean, |it| it.0 as f64));
-    let most_bytes = share / (FEW_SAMPLES * mean.min(median)) * charter.bytes(Stage::Contribution) as f64;
-    let is_awaited = is_typical && situation.median_speed.0 > 0 && share >= FEW_SAMPLES * mean;
-    let fits = |&format: &Format| {
-        let bytes = charter.upload_bytes(Some(format));
-        let is_owed = is_awaited && format.added_variance() >= charter.codec.typical_upload().added_variance();
-        speed.0 > 0 && bytes as f64 <= most_bytes && (is_owed || (situation.time_for)(bytes) <= time)
-    };
-    let finer = charter.format_for_many_samples().filter(|_| share >= MANY_SAMPLES * mean);
-    Some(finer.into_iter().chain(formats).find(fits).unwrap_or(coarsest))
+impl Part {
+    /// A peer that has not measured its `means` sends the coarsest format.
+    pub fn of(ladder: &Ladder, schedule: Schedule, means: Option<Means>) -> Self {
+        let coarsest = Self { format: Some(ladder.coarsest().0), ..Self::default() };
+        let Some(means) = means else { return coarsest };
+        match schedule.format(ladder, &means) {
+            Some(format) => {
+                Self { format: Some(format), sits_out: false, samples: schedule.samples(ladder, &means, format) }
+            }
+            // One batch keeps its pace known, and its user's loop turning.
+            None => Self { sits_out: true, samples: Some(Samples(1)), ..coarsest },
+        }
+    }
+
+    /// The same where no leader has planned the epoch: a run's first, and all of a run before version 3003.
+    pub fn unplanned(ladder: &Ladder, window: Duration, share: Option<Samples>, means: Option<Means>) -> Self {
+        let fits = |bytes| means.is_some_and(|means| means.upload(bytes) <= window);
+        let (format, _) = ladder.choose(share.map(|share| share.0 as f64), fits).unwrap_or(ladder.coarsest());
+        Self { format: Some(format), ..Self::default() }
+    }
 }
 
-/// See [`Situation::median_share`].
+/// The size of the median contribution to an update.
 pub(crate) fn median_share(update: &Update) -> Option<Samples> {
     let mut sizes = Vec::from_iter(update.contributions().map(Contribution::samples));
     sizes.sort_unstable();
     sizes.get(sizes.len() / 2).copied()
 }
 
-/// How long the upload takes that an epoch waits for, or zero if no link has been measured.
+/// How long the median link takes for the codec's typical upload, or zero if no link has been measured.
 pub(crate) fn typical_upload(charter: &Charter, median_speed: BytesPerSecond) -> Duration {
     let typical = charter.codec.typical_upload();
     let format = charter.upload_formats().find(|format| format.added_variance() >= typical.added_variance());
@@ -94,7 +79,7 @@ pub(crate) fn for_now(
 ) -> Format {
     match outlook {
         Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get()) => {
-            let mut coarser = charter.upload_formats().skip_while(|&format| format != planned);
+            let mut coarser = charter.upload_formats().filter(|it| it.added_variance() > planned.added_variance());
             coarser.find(|&format| upload(format) <= within.get() + UNPLANNED_SLACK).unwrap_or(planned)
         }
         _ => planned,

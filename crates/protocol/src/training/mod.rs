@@ -21,7 +21,7 @@ use swarmstep_tensor::{Codec, Format, Hash, Stage};
 
 use self::drops::{DropReason, Drops, Unsealed};
 use self::fingerprints::{Fingerprints, Ids};
-use self::formats::is_in_reach;
+use self::formats::{Part, is_in_reach};
 use self::open_times::OpenTimes;
 use self::own_norms::OwnNorms;
 use self::quota::{FORECAST_ERROR, Shares, last_top_up, limit, quota};
@@ -84,6 +84,12 @@ pub(crate) struct Task<'a> {
     pub backlog: Duration,
     /// For how long uploads may go on after the epoch has begun to close.
     pub head_start: Duration,
+    /// Its part in this epoch and in the next.
+    pub parts: [Part; 2],
+    /// How much is left of this epoch's window, if it has one.
+    pub window: Option<Duration>,
+    /// In how long to cut for the next epoch, if that cannot wait for this one's seal.
+    pub next_cut_in: Option<Duration>,
 }
 
 /// A contribution with its gradient, which the peer keeps until the epoch is sealed (promise 3).
@@ -171,6 +177,13 @@ pub(crate) struct Training {
     ahead: Vec<Offer>,
     pub own_norms: OwnNorms,
     cut_at: Time,
+    /// How long the last cut took.
+    encoding: Duration,
+    /// The last epoch for which it cut before the seal.
+    cut_ahead: Option<Epoch>,
+    /// How long after the seal the last two states came, and when this epoch's seal did if its state is still to come.
+    lags: [Duration; 2],
+    lacks_state_since: Option<Time>,
     offered_at: Time,
     offers: Vec<Offer>,
     /// That of the offers. Two branches can be at one epoch and one state, and have different amendments.
@@ -208,6 +221,10 @@ impl Training {
             ahead: Vec::new(),
             own_norms: OwnNorms::default(),
             cut_at: cx.now,
+            encoding: Duration::ZERO,
+            cut_ahead: None,
+            lags: Default::default(),
+            lacks_state_since: None,
             offered_at: cx.now,
             offers: Vec::new(),
             codec: cx.charter.codec,
@@ -234,6 +251,7 @@ impl Training {
         if self.epoch != tip.epoch.next() {
             self.shares.on_new_epoch();
             self.open_times.open(cx.now);
+            self.lacks_state_since.get_or_insert(cx.now);
         }
         self.forecast_at = cx.now;
         (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
@@ -294,6 +312,13 @@ impl Training {
         Some(self.shares.dealt).filter(|share| share.0 > 0)
     }
 
+    /// See [`Means`](crate::types::schedule::Means): its rate, its lag and its encoding. A trainer that has had to stop
+    /// has lost half a batch besides.
+    pub fn timings(&self) -> (f32, Duration, Duration) {
+        let (batch, period) = self.rhythm.unwrap_or_default();
+        (batch as f32 / period.max(ms(1)).as_secs_f32(), (self.lags[0] + self.lags[1]) / 2 + period / 2, self.encoding)
+    }
+
     pub fn offers(&self) -> &[Offer] {
         &self.offers
     }
@@ -319,12 +344,27 @@ impl Training {
         self.accumulators.iter().any(|(_, accumulator)| accumulator.epoch == epoch && is_full(accumulator))
     }
 
+    /// The samples for an epoch that have been cut before their time, and not yet offered.
+    fn kept(&self, epoch: Epoch) -> Samples {
+        let kept = self.ahead.iter().map(|offer| &offer.contribution).chain(self.aside.iter().map(|(_, sum)| sum));
+        kept.filter(|sum| sum.epoch == epoch).map(Contribution::samples).sum()
+    }
+
+    /// Whether it has all that an epoch's schedule has use for, and the forecast does not ask for more.
+    fn has_done_its_part(&self, task: &Task, epoch: Epoch) -> bool {
+        let has = |part: Part| part.samples.is_some_and(|samples| self.accumulated(epoch) >= samples);
+        if epoch != self.epoch {
+            return has(task.parts[1]) || self.cut_ahead == Some(epoch);
+        }
+        let is_on_time = |left: Duration| task.outlook.within().is_none_or(|within| within < left + FORECAST_ERROR);
+        has(task.parts[0]) && task.window.is_some_and(|left| !left.is_zero() && is_on_time(left))
+    }
+
     /// Whether an epoch's accumulator has reached this peer's [`quota`].
     fn has_quota(&self, cx: &Context, task: &Task, epoch: Epoch) -> bool {
         let (target, accumulated) = (cx.charter.target, self.accumulated(epoch));
         if epoch != self.epoch {
-            let kept = self.ahead.iter().map(|offer| &offer.contribution).chain(self.aside.iter().map(|(_, sum)| sum));
-            let kept: Samples = kept.filter(|sum| sum.epoch == epoch).map(Contribution::samples).sum();
+            let kept = self.kept(epoch);
             return accumulated + kept >= limit(target, self.shares.next_epoch) || self.ahead.len() >= MAX_KEPT_AHEAD;
         }
         // A peer stops only if a forecast could ask it to go on, and if it has a further contribution left for that.
@@ -341,7 +381,8 @@ impl Training {
     }
 
     fn has_cut(&self) -> bool {
-        !self.offers.is_empty() || self.gathering.is_some()
+        let has_cut_ahead = self.cut_ahead == Some(self.epoch) && self.kept(self.epoch) > Samples(0);
+        !self.offers.is_empty() || self.gathering.is_some() || has_cut_ahead
     }
 
     pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
@@ -463,7 +504,8 @@ impl Training {
         }
         let period = period.max(self.fruitless);
         let gathering = self.gathering.iter().filter(|(_, cut)| cut.epoch == self.epoch).map(|(_, cut)| cut.samples());
-        let (samples, next_in) = (self.accumulated(self.epoch) + gathering.sum(), self.next_batch_in(cx, self.epoch)?);
+        let samples = self.accumulated(self.epoch) + gathering.sum() + self.kept(self.epoch);
+        let next_in = self.next_batch_in(cx, self.epoch)?;
         let (samples, batch, period, next_in) = match self.least_samples(cx).0.saturating_sub(samples.0) {
             // Nothing comes until the accumulator has so many, so it is forecast as one batch.
             lacking @ 1.. => {
@@ -479,7 +521,9 @@ impl Training {
     /// How its first contribution to the next epoch is coming along, if it may work ahead.
     pub fn next_pace(&self, cx: &Context, upload: Duration) -> Option<Pace> {
         let (batch, period) = self.rhythm.filter(|_| cx.charter.staleness == Staleness::One)?;
-        let (samples, next_in) = (self.accumulated(self.epoch.next()), self.next_batch_in(cx, self.epoch.next())?);
+        let next = self.epoch.next();
+        let (samples, next_in) = (self.accumulated(next) + self.kept(next), self.next_batch_in(cx, next)?);
+        let batch = if self.cut_ahead == Some(next) { 0 } else { batch };
         Some(Pace { samples, batch, period: period.into(), next_in: next_in.into(), upload: upload.into() })
     }
 
@@ -491,9 +535,15 @@ impl Training {
         if task.outlook != Outlook::Unknown {
             self.forecast_at = cx.now;
         }
+        if task.state.is_some_and(|(seal, _)| self.bases.first() == Some(&seal.state_root()))
+            && let Some(since) = self.lacks_state_since.take()
+        {
+            self.lags = [cx.since(since), self.lags[0]];
+        }
         if matches!(task.outlook, Outlook::Closing | Outlook::Drafted) {
             self.open_times.close(cx.now + task.head_start);
             self.unsealed.on_closing(self.epoch);
+            self.cut_before_the_seal(cx, task);
         }
         if task.may_offer && !self.is_gathering() {
             for offer in Vec::from_iter(self.ahead.extract_if(.., |offer| offer.contribution.epoch == self.epoch)) {
@@ -511,7 +561,9 @@ impl Training {
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
-                let in_reach = is_in_reach(task.upload, within.get());
+                // The forecast counts on one who sits out only once the window has passed.
+                let is_left_out = task.parts[0].sits_out && task.window.is_some_and(|left| !left.is_zero());
+                let in_reach = is_in_reach(task.upload, within.get()) && !(is_left_out && task.upload > within.get());
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
@@ -543,6 +595,21 @@ impl Training {
         let awaits_forecast = task.outlook == Outlook::Unknown && cx.since(self.forecast_at) < FORECAST_PATIENCE;
         let wanted = wanted && !(awaits_forecast && self.in_the_way(cx).is_some());
         self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
+    }
+
+    /// Cuts for the next epoch while this one closes, if that upload should begin before a later cut could be encoded.
+    fn cut_before_the_seal(&mut self, cx: &mut Context, task: &Task) {
+        let (next, part) = (self.epoch.next(), task.parts[1]);
+        let Some(time_to_compute) = task.next_cut_in.filter(|_| !part.sits_out && !self.is_gathering()) else { return };
+        if self.running.is_none()
+            && self.kept(next) == Samples(0)
+            && (self.has_done_its_part(task, next) || self.rhythm.is_some_and(|(_, period)| period >= time_to_compute))
+            && let Some(at) = self.accumulators.iter().position(|(_, accumulator)| accumulator.epoch == next)
+        {
+            let (accumulator, sum) = self.accumulators.remove(at);
+            self.aside = Some(self.gather(cx, accumulator, Contribution { format: part.format, ..sum }));
+            self.cut_ahead = Some(next);
+        }
     }
 
     /// Whether it has cut the whole target by itself, and so lately that a request for a top-up may not know of it.
@@ -588,7 +655,7 @@ impl Training {
             false if may_lead => self.epoch.next(),
             _ => return,
         };
-        if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) {
+        if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) && !self.has_done_its_part(task, epoch) {
             if let Some(at) = self.in_the_way(cx).filter(|_| epoch == self.epoch) {
                 if self.is_gathering() {
                     return;
@@ -639,6 +706,7 @@ impl Training {
         let is_aside = aside.is_some();
         let Some((_, sum)) = aside.or(cut) else { return };
         let norm = self.measured.take();
+        self.encoding = cx.since(self.cut_at);
         let Some(offer) = output.map(|chunks| Offer::new(sum, chunks, norm)) else { return };
         if !can_count(&offer.contribution, self.epoch, &self.bases) {
             if offer.is_finite() {
@@ -646,7 +714,9 @@ impl Training {
             }
             self.unsealed.give_up(&offer.contribution, DropReason::MissedEpoch, &mut self.batches_dropped);
         } else if is_aside || offer.contribution.epoch != self.epoch {
-            cx.act(Action::Shelve(offer.chunks.clone()));
+            if self.cut_ahead != Some(offer.contribution.epoch) {
+                cx.act(Action::Shelve(offer.chunks.clone()));
+            }
             self.ahead.push(offer);
         } else {
             self.offer(cx, offer);

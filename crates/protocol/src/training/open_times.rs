@@ -3,29 +3,48 @@
 use std::time::Duration;
 
 use crate::types::time::Time;
+use crate::types::timing::SILENCE;
 
 /// How long the last two epochs took from the seal before to their close.
 #[derive(Default)]
 pub(crate) struct OpenTimes {
     opened_at: Option<Time>,
     last: [Option<Duration>; 2],
+    closed_at: Option<Time>,
+    /// From the last three closes to their seals.
+    tails: [Option<Duration>; 3],
 }
 
 impl OpenTimes {
     pub fn open(&mut self, now: Time) {
+        if let Some(closed_at) = self.closed_at {
+            self.tails = [Some(now - closed_at), self.tails[0], self.tails[1]];
+        }
         self.close(now);
-        self.opened_at = Some(now);
+        (self.opened_at, self.closed_at) = (Some(now), None);
     }
 
     pub fn close(&mut self, now: Time) {
         if let Some(opened_at) = self.opened_at.take() {
             self.last = [Some(now - opened_at), self.last[0]];
+            self.closed_at = Some(now);
         }
     }
 
     /// The shorter, since a fault can draw any one epoch out.
     pub fn usual(&self) -> Duration {
         self.last.into_iter().flatten().min().unwrap_or_default()
+    }
+
+    /// The same for the time from the close to the seal. A run's first seal is far slower than any other, so it is no guide.
+    pub fn tail(&self) -> Duration {
+        let guess = self.tails[1].is_none().then_some(SILENCE);
+        self.tails.into_iter().chain([guess]).flatten().min().unwrap_or_default()
+    }
+
+    /// In how long this epoch should be sealed, if it has closed.
+    pub fn seal_in(&self, now: Time) -> Option<Duration> {
+        Some(self.closed_at? + self.tail() - now)
     }
 
     /// How long this epoch has been open, if it still is.

@@ -22,9 +22,9 @@ use crate::wire::message::{Label, Level, Message, Part, Ticket};
 const WINDOW_TIME: Duration = ms(350);
 /// Where each connection is slow, more than this on one would only keep its messages waiting.
 const CHUNKS_PER_SLOW_CONNECTION: usize = 2;
-/// A link that has carried no real load for this long is measured with filler.
+/// A link that has carried no real load for this long, and for two epochs, is measured with filler.
 const MEASURE_EVERY: Duration = ms(60_000);
-/// The same for a peer that is left out, perhaps only because it takes its link for slower than it now is.
+/// The same, with one epoch, for a peer that is left out, perhaps only because it takes its link for slower than it now is.
 const MEASURE_EVERY_LEFT_OUT: Duration = ms(15_000);
 /// Filler is sent for this long at most, and no more of it than of one contribution.
 const MEASURE_FOR: Duration = ms(1500);
@@ -90,7 +90,7 @@ pub(crate) struct Uplink {
     /// When the speed last fell.
     slowed_at: Option<Time>,
     measured_at: Option<Time>,
-    /// Whether this peer had a seat in the last round, and offered nothing.
+    /// Whether this peer had a seat in the last epoch, and offered nothing.
     pub left_out: bool,
     /// When all that has been sent will have left, at the [`UNQUEUED_SHARE`] of the link's speed.
     drained_at: Time,
@@ -179,10 +179,15 @@ impl Uplink {
         }
     }
 
+    /// The speed to expect of an upload, with a margin.
+    pub fn upload_speed(&self) -> BytesPerSecond {
+        BytesPerSecond((f64::from(self.uploads.speed(self.speed()).0) / 1.05) as u32)
+    }
+
     /// How long `bytes` will take to be acknowledged.
     pub fn time_for(&self, bytes: u64) -> Duration {
         match self.quickest {
-            Some(quickest) => self.uploads.speed(self.speed()).time_for(bytes).mul_f64(1.05) + quickest.min(ms(300)),
+            Some(quickest) => self.upload_speed().time_for(bytes) + quickest.min(ms(300)),
             None => Duration::ZERO,
         }
     }
@@ -385,11 +390,12 @@ impl Uplink {
         }
     }
 
-    /// Whether it is time to send filler, to learn the link's speed before a contribution depends on it.
-    pub fn wants_filler(&self, cx: &Context) -> bool {
+    /// Whether it is time to send filler, to learn the link's speed before a contribution depends on it. Each
+    /// upload measures it too, so where an `epoch` is long, more filler would be most of what a peer sends.
+    pub fn wants_filler(&self, cx: &Context, epoch: Duration) -> bool {
         let in_flight =
             || self.flights.values().flat_map(|flights| &flights.list).map(|flight| flight.bytes).sum::<u64>();
-        let gap = if self.left_out { MEASURE_EVERY_LEFT_OUT } else { MEASURE_EVERY };
+        let gap = if self.left_out { MEASURE_EVERY_LEFT_OUT.max(epoch) } else { MEASURE_EVERY.max(2 * epoch) };
         self.measured_at.is_none_or(|at| cx.now - at > gap) && in_flight() < cx.charter.bytes(Stage::Contribution)
     }
 }

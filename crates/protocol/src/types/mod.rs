@@ -21,6 +21,7 @@ pub(crate) mod progress;
 pub(crate) mod receipt;
 pub mod rendezvous;
 pub(crate) mod roster;
+pub(crate) mod schedule;
 pub(crate) mod seal;
 pub(crate) mod time;
 pub(crate) mod timing;

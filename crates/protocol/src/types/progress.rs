@@ -96,6 +96,11 @@ impl Curve {
             .map(move |((start, _), (end, samples))| (((start + end) / 2).saturating_sub(age), samples))
     }
 
+    /// The samples that could be delivered in this time.
+    pub(crate) fn within(&self, time: Duration) -> Samples {
+        self.steps().take_while(|&(at, _)| at <= time).map(|(_, samples)| samples).sum()
+    }
+
     /// Its steps, as they were when it was made.
     pub fn steps(&self) -> impl Iterator<Item = (Duration, Samples)> {
         self.0.iter().map(|&(at, samples)| (at.get(), samples))

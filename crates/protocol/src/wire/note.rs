@@ -1,10 +1,13 @@
 //! What a peer tells its user. The lab's record is made of these.
 
+use std::time::Duration;
+
 use swarmstep_tensor::Hash;
 
 use crate::types::anchor::{Anchor, Voters};
 use crate::types::contribution::Contribution;
 use crate::types::ids::{Epoch, FileId, PeerId, PeerKey};
+use crate::types::schedule::Schedule;
 use crate::types::seal::Seal;
 use crate::wire::reason::{Demotion, Failing, Hold, RestartReason, SendClass};
 
@@ -137,6 +140,15 @@ pub enum Note {
         bytes: u64,
         /// The size of all its parts.
         whole_bytes: u64,
+    },
+    /// This peer, as the round's leader, has planned the next epoch.
+    Planned {
+        /// That epoch.
+        epoch: Epoch,
+        /// The plan.
+        schedule: Schedule,
+        /// The time that it allows from the end of the uploads to the seal.
+        tail: Duration,
     },
     /// This peer has gathered the votes that make a seal, and nobody else knows yet.
     Sealed(Seal),

@@ -11,6 +11,7 @@ use crate::types::ids::{BytesPerSecond, PeerId, Samples, Seat};
 use crate::types::plan::Plan;
 use crate::types::progress::Curve;
 use crate::types::roster::PeerInfo;
+use crate::types::schedule::Means;
 use crate::types::time::Time;
 use crate::wire::message::{Ask, Counts, GroupTally, Orders};
 
@@ -20,6 +21,8 @@ pub(super) struct Entry {
     pub may_own: bool,
     at: Time,
     pub group: Option<GroupTally>,
+    /// Those of its group's members.
+    pub means: Vec<Means>,
     pub ask: Ask,
     /// For each contribution in `ask.exclude`, the proposer whose receipt has it.
     excluded_for: Vec<PeerId>,
@@ -36,9 +39,9 @@ pub(super) struct Entries(pub BTreeMap<PeerId, Entry>);
 impl Entries {
     pub fn enter(&mut self, at: Time, seat: Seat, info: PeerInfo, may_own: bool, group: Option<GroupTally>) {
         let peer = info.contact.id;
-        let before = self.0.remove(&peer).map(|entry| (entry.ask, entry.excluded_for, entry.told));
-        let (ask, excluded_for, told) = before.unwrap_or_default();
-        self.0.insert(peer, Entry { seat, info, may_own, at, group, ask, excluded_for, told });
+        let before = self.0.remove(&peer).map(|entry| (entry.means, entry.ask, entry.excluded_for, entry.told));
+        let (means, ask, excluded_for, told) = before.unwrap_or_default();
+        self.0.insert(peer, Entry { seat, info, may_own, at, group, means, ask, excluded_for, told });
     }
 
     /// Removes those who are gone, and gives them.
@@ -57,6 +60,10 @@ impl Entries {
 
     pub fn groups(&self) -> impl Iterator<Item = &GroupTally> + Clone {
         self.0.values().filter_map(|entry| entry.group.as_ref())
+    }
+
+    pub fn means(&self) -> Vec<Means> {
+        self.0.values().filter(|entry| entry.group.is_some()).flat_map(|entry| entry.means.iter().copied()).collect()
     }
 
     /// Each group's curve for the next epoch, and when it came.

@@ -41,11 +41,17 @@ impl Forecast {
         }
     }
 
-    /// Forecasts the next epoch, as often as its curves change.
-    pub fn look_ahead<'a>(&mut self, cx: &Context, heads: usize, curves: impl Iterator<Item = (Time, &'a Curve)>) {
+    /// Forecasts when the next epoch can have so many samples, as often as its curves change.
+    pub fn look_ahead<'a>(
+        &mut self,
+        cx: &Context,
+        aim: Samples,
+        heads: usize,
+        curves: impl Iterator<Item = (Time, &'a Curve)>,
+    ) {
         if cx.now - self.next_made_at >= HEARTBEAT / 4 {
             let arrivals = curves.flat_map(|(at, curve)| curve.centred(cx.now - at)).collect();
-            self.next = Dated::new(cx.now, Outlook::forecast(cx.charter.target, heads, arrivals, Vec::new()));
+            self.next = Dated::new(cx.now, Outlook::forecast(aim, heads, arrivals, Vec::new()));
             self.next_made_at = cx.now;
         }
     }
@@ -57,13 +63,14 @@ impl Forecast {
         cx: &Context,
         aim: Samples,
         heads: usize,
+        earliest: Duration,
         groups: impl Iterator<Item = &'a GroupTally>,
     ) {
         let (mut first, mut extra) = (Vec::new(), Vec::new());
         // Curves are not aged: what a peer has yet to offer comes no nearer by waiting.
         for group in groups {
-            first.extend(group.first.steps());
-            extra.extend(group.extra.steps());
+            first.extend(group.first.steps().map(|(at, samples)| (at.max(earliest), samples)));
+            extra.extend(group.extra.steps().map(|(at, samples)| (at.max(earliest), samples)));
         }
         let ample = (aim > cx.charter.target).then(|| Outlook::forecast(aim, heads, first.clone(), extra.clone()));
         let ample = ample.filter(|&outlook| outlook != Outlook::Unknown);

@@ -57,6 +57,7 @@ use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
 use crate::types::receipt::Terms;
 use crate::types::roster::{MAX_ROSTER, PeerInfo};
+use crate::types::schedule::{Means, Planner, SURPLUS, Schedule};
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, SILENCE};
@@ -83,6 +84,9 @@ pub(crate) struct RoundLeader {
     copies: Copies,
     forecast: Forecast,
     reserve: Reserve,
+    /// When the window of this epoch's schedule ends, and for how long uploads go on once the sums are asked for.
+    pub window: Option<(Time, Duration)>,
+    next_schedule: Option<Schedule>,
     dropouts: Dropouts,
     deadline: Deadline,
     /// See [`Past::long_rounds`].
@@ -135,6 +139,8 @@ impl RoundLeader {
             copies: Copies::default(),
             forecast: Forecast::new(cx.now),
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
+            window: None,
+            next_schedule: None,
             dropouts: past.dropouts,
             long_rounds: past.long_rounds,
             last_median_norm: past.median_norm,
@@ -169,6 +175,22 @@ impl RoundLeader {
         match census.is_well_formed(MAX_ENTRIES) {
             true => _ = self.censuses.insert(from, census),
             false => cx.refuse(Some(from), Refusal::Malformed),
+        }
+    }
+
+    pub fn on_means(&mut self, from: PeerId, means: Vec<Means>) {
+        if let Some(entry) = self.entries.0.get_mut(&from) {
+            entry.means = means;
+        }
+    }
+
+    /// Plans the next epoch, once, when this one begins to close.
+    pub fn plan_next(&mut self, cx: &mut Context, planner: &Planner) {
+        if self.next_schedule.is_none() && self.stage().is_some() {
+            self.next_schedule = planner.plan(&self.entries.means());
+            if let Some(schedule) = self.next_schedule {
+                cx.note(Note::Planned { epoch: self.parent.epoch.next().next(), schedule, tail: planner.tail });
+            }
         }
     }
 
@@ -264,10 +286,14 @@ impl RoundLeader {
         } else if self.is_proposing() || self.ask_for_sums(cx) {
             self.forecast.set(cx.now, Outlook::Closing);
         } else {
-            self.forecast.update(cx, self.aim(cx), plan.roster.0.len(), self.entries.groups());
+            let earliest = self.window.map_or(Duration::ZERO, |(ends_at, _)| ends_at - cx.now);
+            self.forecast.update(cx, self.aim(cx), plan.roster.0.len(), earliest, self.entries.groups());
             self.stragglers.on_open(cx.now);
         }
-        self.forecast.look_ahead(cx, plan.roster.0.len(), self.entries.next_curves());
+        // In a short window all cut at once, and nobody is left to make up for an error.
+        let surplus = if self.next_schedule.is_some() { SURPLUS } else { 1.0 };
+        let next_aim = Samples((cx.charter.target.0 as f64 * surplus) as u64);
+        self.forecast.look_ahead(cx, next_aim, plan.roster.0.len(), self.entries.next_curves());
         if let Some(within) = self.outlook().within().filter(|_| self.offered() >= cx.charter.target) {
             self.deadline.start(cx.now, within);
         }
@@ -330,7 +356,9 @@ impl RoundLeader {
             }
             return complete >= self.aim(cx);
         }
-        let ripe = self.reserve.is_ripe(cx.now, complete);
+        let coming = |within| self.entries.groups().map(|group| group.first.within(within)).sum();
+        let ripe = self.reserve.is_ripe(cx.now, complete)
+            && self.window.is_none_or(|window| !self.reserve.awaits(cx.now, window, complete, coming));
         if ripe {
             self.entries.ask_for_sums(cx.charter.target);
             self.sum.reducer.fix();
@@ -382,6 +410,9 @@ impl RoundLeader {
                 };
                 if self.censuses.contains_key(&peer) {
                     cx.send_in(plan.id, peer.into(), RoundMessage::Standard(standard.clone()));
+                }
+                if let Some(schedule) = self.next_schedule {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Schedule(schedule));
                 }
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
                 if let Some((set, norm)) = norm {

@@ -10,6 +10,8 @@ use crate::types::time::{Time, ms};
 
 /// One group in so many may be left behind. A swarm with fewer seldom loses one, and keeps no reserve.
 const GROUPS_PER_SPARE: usize = 64;
+/// One sample in so many is not worth waiting for.
+const NEGLIGIBLE: u64 = 200;
 /// Once the target is there, the reserve is waited for no longer than this.
 const PATIENCE: Duration = ms(400);
 
@@ -19,12 +21,14 @@ pub(super) struct Reserve {
     target: Samples,
     /// Since when the target has been there.
     enough_at: Option<Time>,
+    /// The same for the reserve, or the end of the wait for it.
+    ripe_at: Option<Time>,
 }
 
 impl Reserve {
     pub fn new(target: Samples, groups: usize) -> Self {
         let spare = Samples(target.0 / groups as u64 * (groups / GROUPS_PER_SPARE) as u64);
-        Self { aim: target + spare, target, enough_at: None }
+        Self { aim: target + spare, target, enough_at: None, ripe_at: None }
     }
 
     /// Whether it is time to sum, now that so many samples are with their owners.
@@ -34,7 +38,22 @@ impl Reserve {
             // Whoever is lost from here on is what the reserve is for.
             self.enough_at = Some(Time::default());
         }
-        complete >= self.aim || self.enough_at.is_some_and(|at| now - at >= PATIENCE)
+        let is_ripe = complete >= self.aim || self.enough_at.is_some_and(|at| now - at >= PATIENCE);
+        self.ripe_at = is_ripe.then(|| self.ripe_at.unwrap_or(now));
+        is_ripe
+    }
+
+    /// Whether a ripe sum waits all the same, for uploads that were planned: those that will end within the epoch's
+    /// window, or a moment after the sum is ripe. `coming` gives all the samples that will have arrived within a time.
+    pub fn awaits(
+        &self,
+        now: Time,
+        (ends_at, head_start): (Time, Duration),
+        complete: Samples,
+        coming: impl FnOnce(Duration) -> Samples,
+    ) -> bool {
+        let until = (ends_at - head_start).max(self.ripe_at.unwrap_or(now)) + PATIENCE;
+        now < until && coming(until - now + head_start).0 > complete.0 + complete.0 / NEGLIGIBLE
     }
 }
 

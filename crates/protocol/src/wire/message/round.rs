@@ -14,6 +14,7 @@ use crate::types::plan::Key;
 use crate::types::progress::{Curve, Outlook, Pace};
 use crate::types::receipt::{Receipt, Set, Voucher};
 use crate::types::roster::PeerInfo;
+use crate::types::schedule::{Means, Schedule};
 use crate::types::seal::{Ballot, PackedProposal, Update};
 use crate::types::time::Millis;
 
@@ -51,6 +52,12 @@ pub enum RoundMessage {
     Fetching(u64),
     /// Keepers have begun to step this set, and its chunks may spread ahead of the draft. Since version 3003.
     Preview(Hash),
+    /// A member's, to its group's leader, where the codec leaves a choice of formats. Since version 3003.
+    Means(Means),
+    /// Those of a whole group, to the round's leader. Since version 3003.
+    GroupMeans(Vec<Means>),
+    /// The plan for the next epoch, ahead of each brief and notice once this one closes. Since version 3003.
+    Schedule(Schedule),
 }
 
 /// See [`RoundMessage::Keeping`].
