@@ -1,8 +1,8 @@
 //! Which owners of a sum are barred from it though they are alive, and how long one must seem slow before it is.
 //!
-//! Each owner less makes the rest busier, so a swarm that is slow all round could be left with its worst. Two brakes
-//! prevent that: a gap between evictions, and a longer doubt once half are gone. An owner's own measure of its uplink is
-//! no evidence, since that falls whenever it is busy taking parts (journal/collapsing-links.md).
+//! Each owner less makes the rest busier, so a swarm that is slow all round could be left with its worst. Three brakes
+//! prevent that: a gap between evictions, a cap on collapses, and a longer doubt once half are gone
+//! (journal/collapsing-links.md).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +14,8 @@ use crate::types::ids::{BytesPerSecond, Seat};
 use crate::types::time::{Time, ms};
 use crate::wire::reason::Failing;
 
+/// Sending an owner's chunks again is quicker than waiting for it, once its uplink is this many times slower.
+const COLLAPSE: f64 = 3.0;
 /// After each owner that is evicted, the next waits this much longer.
 const EVICTION_GAP: Duration = ms(1000);
 /// An owner must seem slow for as long as the median one takes to send this many chunks, less [`DOUBT_WAIVED`]. A slow
@@ -39,8 +41,8 @@ pub(crate) struct Eviction {
     lapsing: BTreeMap<Seat, Time>,
     /// The best speed that each candidate has had on its peer info.
     best: BTreeMap<Seat, BytesPerSecond>,
-    /// The owner that seems stuck, and since when it has, without a break.
-    suspected: Option<(Seat, Time)>,
+    /// Since when each owner has seemed to have each failing, without a break.
+    suspected: BTreeMap<(Failing, Seat), Time>,
     /// How many stuck owners were evicted, and when the next may be.
     evicted: u32,
     next_eviction_at: Time,
@@ -63,12 +65,11 @@ impl Eviction {
 
     /// Bars the owner that others find too slow, if they go on doing so and no other was evicted just now.
     pub fn bar_stuck(&mut self, cx: &Context, suspect: Option<Seat>, staff: &Candidates) {
-        self.suspected = suspect.map(|seat| self.suspected.filter(|it| it.0 == seat).unwrap_or((seat, cx.now)));
-        let Some((seat, since)) = self.suspected else { return };
-        if cx.now - since >= self.doubt(cx, staff) && cx.now >= self.next_eviction_at && self.bar(seat, Failing::Stuck)
-        {
-            self.evicted += 1;
-            self.next_eviction_at = cx.now + EVICTION_GAP * self.evicted;
+        for seat in self.beyond_doubt(cx, Failing::Stuck, suspect.as_slice(), staff) {
+            if cx.now >= self.next_eviction_at && self.bar(seat, Failing::Stuck) {
+                self.evicted += 1;
+                self.next_eviction_at = cx.now + EVICTION_GAP * self.evicted;
+            }
         }
     }
 
@@ -95,6 +96,29 @@ impl Eviction {
             let best = self.best.entry(seat).or_default();
             *best = uplink.max(*best);
         }
+    }
+
+    /// Bars the `candidates` whose uplinks have fallen far more than the others' from the best that was noted.
+    pub fn bar_collapsed(&mut self, cx: &Context, candidates: &Candidates, staff: &Candidates) {
+        let speed = |uplink: BytesPerSecond| f64::from(uplink.0.max(1));
+        let share = |&(seat, uplink): &(Seat, _)| (speed(uplink) / speed(self.best[&seat]), seat);
+        let mut shares: Vec<(f64, Seat)> = candidates.iter().map(share).collect();
+        shares.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let Some(&(usual, _)) = shares.get(shares.len() / 2) else { return };
+        shares.retain(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
+        let suspects: Vec<Seat> = shares.into_iter().map(|(_, seat)| seat).collect();
+        // Where links falter one after another, the cause is shared.
+        let room = candidates.len().div_ceil(3).saturating_sub(self.barred.len());
+        let collapsed = self.beyond_doubt(cx, Failing::Collapsed, &suspects, staff);
+        self.barred.extend(collapsed.into_iter().take(room).map(|seat| (seat, Failing::Collapsed)));
+    }
+
+    /// Takes these for all who seem to have a failing now, and gives those who have seemed so for long enough.
+    fn beyond_doubt(&mut self, cx: &Context, failing: Failing, suspects: &[Seat], staff: &Candidates) -> Vec<Seat> {
+        self.suspected.retain(|(other, seat), _| *other != failing || suspects.contains(seat));
+        let doubt = self.doubt(cx, staff);
+        let lasts = |&seat: &Seat| cx.now - *self.suspected.entry((failing, seat)).or_insert(cx.now) >= doubt;
+        suspects.iter().copied().filter(lasts).collect()
     }
 
     /// How long an owner must seem slow, where the chunks are dealt among `staff`.

@@ -192,6 +192,8 @@ impl Reducer {
         self.eviction.note_speeds(&candidates);
         if self.churn != Churn::Low {
             self.eviction.lift_old_bars(cx.now);
+        } else if self.fixed {
+            self.eviction.bar_collapsed(cx, &candidates, &self.candidates);
         }
         candidates.retain(|&(seat, _)| self.eviction.failing_of(seat).is_none());
         if self.churn == Churn::FewOwners {
@@ -338,9 +340,8 @@ mod tests {
         assert_eq!(reducer.owners().len(), 2);
     }
 
-    /// After how many seconds one of nine owners is replaced, if for `seconds` of every 30 its uplink falls tenfold, and
-    /// perhaps others `complain` of it.
-    fn replaced_after(chunks_per_s: u32, seconds: u32, complain: bool) -> Option<u32> {
+    /// After how many seconds one of nine owners is replaced, if its uplink falls tenfold for `seconds`.
+    fn replaced_after(chunks_per_s: u32, seconds: u32) -> Option<u32> {
         let mut cx = context(peer(0));
         let usual = chunks_per_s * cx.charter.chunk_bytes(Stage::Contribution) as u32;
         let owners = |first| (0..9).map(|at| (Seat(at), BytesPerSecond(if at == 0 { first } else { usual }))).collect();
@@ -349,22 +350,14 @@ mod tests {
 
         reducer.fix();
         (0..60).find(|&second| {
-            let is_slow = second % 30 < seconds;
             cx.now = cx.now + ms(1000);
-            reducer.suspect(&cx, (is_slow && complain).then_some(Seat(0)));
-            reducer.staff(&cx, owners(if is_slow { usual / 10 } else { usual }));
+            reducer.staff(&cx, owners(if second % 30 < seconds { usual / 10 } else { usual }));
             reducer.eviction.failing_of(Seat(0)).is_some()
         })
     }
 
     #[test]
-    fn a_quick_swarm_replaces_a_stuck_owner_at_once_and_a_slow_one_only_if_it_stays_so() {
-        let seconds = [(20, 4), (4, 4), (4, 30)].map(|(speed, seconds)| replaced_after(speed, seconds, true));
-        assert_eq!(seconds, [Some(0), None, Some(5)]);
-    }
-
-    #[test]
-    fn an_owner_that_keeps_nobody_waiting_stays_however_slow_it_takes_itself_for() {
-        assert_eq!(replaced_after(20, 30, false), None);
+    fn a_quick_swarm_replaces_a_collapsed_owner_at_once_and_a_slow_one_only_if_it_stays_so() {
+        assert_eq!([replaced_after(20, 4), replaced_after(4, 4), replaced_after(4, 30)], [Some(0), None, Some(5)]);
     }
 }

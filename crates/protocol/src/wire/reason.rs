@@ -96,8 +96,9 @@ pub enum Failing {
     /// It left, or fell silent.
     Gone,
     /// Others could not feed it, or it could not feed the second round.
-    #[serde(alias = "collapsed")]
     Stuck,
+    /// Its uplink fell far more than the others'.
+    Collapsed,
     /// It did not serve what it had vouched for, or that was unsound.
     Barren,
     /// It had not summed its chunks long after another owner had.
@@ -110,7 +111,8 @@ pub enum Failing {
 
 impl Failing {
     /// Every one.
-    pub const ALL: [Self; 6] = [Self::Gone, Self::Stuck, Self::Barren, Self::Overdue, Self::Silent, Self::Forged];
+    pub const ALL: [Self; 7] =
+        [Self::Gone, Self::Stuck, Self::Collapsed, Self::Barren, Self::Overdue, Self::Silent, Self::Forged];
 }
 
 /// The claim by which a chunk gets the uplink.
