@@ -97,6 +97,27 @@ only a hedge. Five-donors without its cut, 170 s, one run each, side by side on 
 The 167 had a cascade and the 248 had none, which may be partly luck. So at most a third of a sum's owners are now replaced for
 this reason (8abb9ef). We did not measure that by itself.
 
+## Busy owners, on 800 real peers
+
+[At full size](where-the-time-goes.md) 60 to 100 sound owners were replaced as `collapsed` in every epoch, and about half of the optimizer's shards were reset. Fibre owners' network threads were full with the parts that they took.
+Their acknowledgements waited behind those, so they measured their own uplinks at 2 to 30% of the truth, while cable's stayed as they were. The cap of a third did not hold, since a replaced leader hands on its keys and its successor counts anew.
+
+The simulator shows the same once a peer's thread has 0.3 of a core (`core_share`). These are lexicon-400m with 100 online, on two seeds, or on one with 200 online¹. The rush has evening-rush's events, whose links really fall.
+
+| | busy, 8,192 samples: epochs an hour; shards reset | the rush, 32,768 samples |
+| --- | --- | --- |
+| as it was | 207, 208; 93, 158 | 99, 119 |
+| a choked link promises what it lately delivered¹ | 218 against 191; 129 against 137 | |
+| replace only an owner that would take three times the others' time² | 220, 226; 33, 32 | 160, 160 against 161, 140 |
+| no such verdict at all ("Replace an owner only when others wait for it") | 228, 223; 0, 0 | 114, 142, 95 against 165, 140, 127² |
+| **an owner claims about as much as it takes, up to the speed that it had** | **231, 225; 0, 0** | 120, 103 |
+| that, and the test of three times | 231, 225; 0, 0 | 79, 120 |
+
+² On an earlier commit, so each has its own control.
+
+We first deleted the verdict, since at 50 MB it gains little: 164 against 170 on collapsing-links, and 131 against 130 on evening-rush (three seeds each). At 400M it is needed. Nobody complains of an owner
+that takes its parts in time and then sends 30 MB of sums at 15 Mbit/s. Rates in the rush differ by a third between seeds, so that column shows only large effects.
+
 ## Still weak
 
 The 77 had an epoch of 178 s. Over 28 seeds the slowest epochs were those of a proposer that its group had not relieved, or

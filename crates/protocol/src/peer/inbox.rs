@@ -133,7 +133,12 @@ impl Peer {
         let cx = &mut self.cx;
         let kept = match label {
             Label::Part(_) if !self.replica.has_announced() => false,
-            Label::Part(part) => self.round.as_mut().is_some_and(|round| round.on_part(cx, from, part, payload)),
+            Label::Part(part) => {
+                if from != cx.me.id {
+                    self.uplink.took_part(cx.now, &part, payload.bytes());
+                }
+                self.round.as_mut().is_some_and(|round| round.on_part(cx, from, part, payload))
+            }
             Label::Piece { root, index, .. } => {
                 self.exchange.on_piece(cx, &self.uplink, from, root, index, &payload);
                 true

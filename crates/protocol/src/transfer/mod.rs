@@ -1,6 +1,7 @@
 //! Moving chunks: pacing the uplink, and fetching states and updates from whoever has them.
 
 mod blob;
+mod busy_owner;
 mod catch_up_quota;
 mod download;
 mod exchange;

@@ -8,7 +8,7 @@ use crate::types::ids::BytesPerSecond;
 use crate::types::time::{Time, ms};
 
 /// Acknowledgements come in bursts, so a speed is read over this long.
-const SPAN: Duration = ms(2000);
+pub(super) const SPAN: Duration = ms(2000);
 /// Where they are held up, it is read over longer, or over so many chunks.
 const MAX_MARKS: usize = 64;
 /// A link that is held to its speed by a token bucket may, after a rest, carry about this much at once.

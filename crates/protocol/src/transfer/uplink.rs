@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Stage;
 
+use super::busy_owner::BusyOwner;
 use super::parallelism::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
@@ -79,6 +80,7 @@ pub(crate) struct Uplink {
     tickets: u64,
     speed: Speedometer,
     uploads: Uploads,
+    busy_owner: BusyOwner,
     breadth: Breadth,
     quickest: Option<Duration>,
     /// When this busy spell began, and what it has sent.
@@ -110,7 +112,13 @@ impl Uplink {
     /// while this process barely runs.
     pub fn promised(&self, cx: &Context) -> BytesPerSecond {
         let is_impaired = cx.stutter.is_on() || self.is_choked(cx, |flight| flight.telling);
-        BytesPerSecond(self.advertised().0 / if is_impaired { CHOKED } else { 1 })
+        let speed = BytesPerSecond(self.advertised().0 / if is_impaired { CHOKED } else { 1 });
+        if cx.stutter.is_on() { speed } else { speed.max(self.busy_owner.floor(cx.now)) }
+    }
+
+    /// Notes a part that another peer has sent to this one.
+    pub fn took_part(&mut self, now: Time, part: &Part, bytes: u64) {
+        self.busy_owner.took_part(now, part.round, bytes, self.advertised());
     }
 
     /// Whether nothing is getting through, going by the chunks that count as `evidence`.
