@@ -4,3 +4,99 @@
 
 The main job had never run at its full size on real peers: 800 online with 400M parameters need 1.5 TB of memory, and one machine holds about fifty. A hundred real peers closed 175 epochs an hour where the simulator
 closed 214, and we had only guesses why. **With 800, how long does an epoch take, in which step is the time lost, and are machines busy, in a long tail, or waiting?**
+
+## The method
+
+    swarmstep lab run scenarios/lexicon-400m.toml --hosts ... --usage --set duration_s=130 --set event.0.at_s=129
+    swarmstep lab merge ... --out DIR && swarmstep lab time DIR
+
+All 800 peers had the whole 1.6 GB state, with churn, on seed 13. They ran on 200 virtual machines of eight EPYC cores, so four peers shared eight cores with each other and with the tunnels between the machines.
+Those took packets of up to 60,000 bytes, which spares the tunnels; QUIC's own packets were of the usual size. Links are emulated, the trainer sleeps, and its gradient is made up, by the threads that count as arithmetic.
+**Each figure is of one short run,** and the machines' processors differ by up to twice. [What the columns mean](../docs/lab-formats.md#the-table-of-times).
+
+**The limit** is the larger of two times. The peers online compute 2,178 samples a second, so 32,768 take 15.0 s and 8,192 take 3.8 s. The dialable uplinks carry 3.85 GB/s between them, and must send the step to
+everybody, the groups' sums and fibre's own uploads: 4.2 s. Neither counts the processors, which at the costs that we aim for are about a third busy.
+
+## Before: db21311a
+
+| | first epoch | later epochs | the limit | times the limit | simulated |
+| --- | --- | --- | --- | --- | --- |
+| 32,768 samples, the main job | 156 s | 38 s, the only one | 15.0 s | 2.5 | 16.5 s |
+| 8,192 samples | 58 s | median 21 s, longest 26 s, of four | 4.2 s | 5 | 12.9 s |
+
+A newcomer was in step after a median 15 to 17 s, and the slowest of the fifteen after 32 s. No promise was broken, but neither run had a calm long enough to test the fourth.
+
+### 32,768 samples
+
+The mean epoch's phases: computing 2.5, uploading 19.6, gathering 10.8, drafting 1.7, fetching 0.6, voting 2.9 s.
+
+| seconds after the last seal | machines | half | 90% | last | the last tenth |
+| --- | --- | --- | --- | --- | --- |
+| found its group | 805 | 3.0 | 5.1 | 34.8 | cable 31%, fibre-nat 23%; new or disturbed 5% |
+| cut and encoded | 641 | 2.6 | 5.7 | 18.3 | old-nat 79%, dsl 7%; new or disturbed 0% |
+| uploaded | 641 | 18.0 | 25.2 | 34.7 | cable-nat 46%, cable 28%; new or disturbed 0% |
+| its group summed | 12 | 26.4 | 28.2 | 32.7 | fibre 100%; new or disturbed 0% |
+| had the update and the seal | 800 | 39.9 | 41.4 | 45.9 | fibre-nat 26%, old-nat 26%; new or disturbed 2% |
+| applied the update | 800 | 40.6 | 42.1 | 46.3 | old-nat 26%, fibre-nat 25%; new or disturbed 2% |
+
+| % of the time, up to the 90% (and of the last tenth) | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| found its group | 11 (10) | 8 (8) | 3 (5) | 4 (4) | 3 (3) | 4 (4) | 80 (78) |
+| cut and encoded | 12 (49) | 7 (5) | 2 (6) | 4 (7) | 2 (1) | 9 (46) | 79 (40) |
+| uploaded | 37 (23) | 28 (25) | 12 (9) | 65 (80) | 8 (4) | 39 (24) | 13 (10) |
+| its group summed | 51 (1) | 51 (26) | 10 (2) | 11 (1) | 17 (6) | 4 (0) | 26 (72) |
+| had the update and the seal | 3 (8) | 30 (23) | 6 (10) | 36 (24) | 16 (11) | 0 (0) | 49 (53) |
+| applied the update | 98 (96) | 15 (16) | 24 (30) | 13 (22) | 4 (6) | 12 (8) | 2 (3) |
+
+| % of whole epochs | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting | of it in computing | of it in uploading | of it in gathering | of it in drafting | of it in fetching | of it in voting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cable | 21 | 28 | 7 | 46 | 12 | 17 | 39 | 5 | 11 | 16 | 4 | 1 | 2 |
+| cable-nat | 16 | 14 | 6 | 44 | 1 | 17 | 47 | 5 | 12 | 21 | 4 | 1 | 4 |
+| dsl | 15 | 12 | 6 | 49 | 8 | 16 | 43 | 5 | 9 | 22 | 4 | 1 | 1 |
+| dsl-nat | 15 | 11 | 5 | 48 | 5 | 17 | 43 | 5 | 11 | 20 | 4 | 1 | 2 |
+| fibre | 24 | 44 | 8 | 15 | 17 | 18 | 41 | 4 | 15 | 17 | 2 | 1 | 1 |
+| fibre-nat | 17 | 15 | 6 | 13 | 0 | 17 | 68 | 5 | 27 | 26 | 4 | 1 | 4 |
+| old-nat | 17 | 9 | 5 | 26 | 0 | 17 | 58 | 5 | 17 | 25 | 4 | 1 | 5 |
+
+Every peer writes its first journal in this epoch, which is the time on disk.
+
+### 8,192 samples
+
+The mean epoch's phases: computing 3.9, uploading 1.8, gathering 12.7, drafting 2.1, fetching 1.8, voting 0.3 s.
+
+| seconds after the last seal | machines | half | 90% | last | the last tenth |
+| --- | --- | --- | --- | --- | --- |
+| found its group | 802 | 1.7 | 3.1 | 8.3 | cable 39%, dsl 22%; new or disturbed 1% |
+| cut and encoded | 151 | 3.5 | 4.6 | 6.9 | fibre-nat 39%, fibre 31%; new or disturbed 0% |
+| uploaded | 151 | 9.8 | 12.6 | 13.3 | cable 36%, cable-nat 26%; new or disturbed 0% |
+| its group summed | 11 | 13.0 | 15.0 | 15.4 | fibre 100%; new or disturbed 0% |
+| had the update and the seal | 799 | 24.4 | 28.5 | 32.6 | dsl-nat 38%, old-nat 18%; new or disturbed 0% |
+| applied the update | 799 | 24.9 | 28.9 | 33.4 | dsl-nat 33%, old-nat 18%; new or disturbed 0% |
+
+| % of the time, up to the 90% (and of the last tenth) | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| found its group | 10 (10) | 21 (19) | 7 (11) | 28 (31) | 11 (14) | 2 (3) | 57 (52) |
+| cut and encoded | 48 (50) | 22 (21) | 16 (23) | 23 (12) | 6 (4) | 11 (10) | 30 (30) |
+| uploaded | 19 (16) | 31 (27) | 8 (8) | 55 (61) | 9 (7) | 10 (8) | 31 (29) |
+| its group summed | 38 (27) | 71 (55) | 6 (5) | 26 (17) | 31 (20) | 2 (0) | 19 (38) |
+| had the update and the seal | 14 (9) | 28 (21) | 12 (11) | 40 (33) | 14 (13) | 0 (0) | 42 (49) |
+| applied the update | 98 (96) | 19 (10) | 26 (19) | 33 (20) | 3 (1) | 12 (13) | 1 (3) |
+
+| % of whole epochs | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting | of it in computing | of it in uploading | of it in gathering | of it in drafting | of it in fetching | of it in voting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cable | 20 | 25 | 8 | 50 | 8 | 8 | 39 | 5 | 1 | 22 | 7 | 3 | 1 |
+| cable-nat | 14 | 14 | 6 | 39 | 2 | 7 | 50 | 7 | 2 | 27 | 8 | 5 | 1 |
+| dsl | 11 | 12 | 6 | 45 | 10 | 7 | 45 | 6 | 2 | 25 | 7 | 4 | 1 |
+| dsl-nat | 10 | 10 | 5 | 37 | 9 | 7 | 51 | 7 | 3 | 28 | 7 | 5 | 1 |
+| fibre | 31 | 48 | 10 | 22 | 19 | 8 | 34 | 4 | 1 | 21 | 5 | 3 | 0 |
+| fibre-nat | 14 | 15 | 5 | 10 | 1 | 7 | 70 | 7 | 3 | 45 | 9 | 6 | 1 |
+| old-nat | 11 | 10 | 5 | 19 | 2 | 7 | 69 | 8 | 3 | 42 | 9 | 6 | 1 |
+
+### What it says
+
+- **Most machines waited, for a few that were busy.** While uploads arrived, the median dialable fibre peer's network thread ran 80% of the time, and moved 300 Mbit/s both ways together, of the link's 800. That is 22 core-seconds a GB.
+- **That fed itself.** Those owners took their own links for collapsed, 60 to 100 were replaced in each epoch, and their parts were sent again, to cable. So `gathering` took 11 to 13 s, and half of the optimizer's shards started from zero in every epoch.
+  With 100 peers we had seen five to ten such replacements in a run, and the simulator showed none. [The fix](collapsing-links.md#busy-owners-on-800-real-peers).
+- **Arithmetic starved the network.** After each seal all peers step and encode at once, and fibre's thread then waited for a core for half of the time. Members took 1.7 to 3 s to find their groups, and up to 52 owners an epoch were taken for gone.
+- **The tail is the step's spreading:** 4 s from half to 90%, and 4 s more to the last, who were mostly undialable and on DSL. They waited half of that time for somebody to serve them.
+- At 8,192 samples only 151 of 800 peers' uploads counted, yet cable and DSL sent for 40 to 50% of the time.
