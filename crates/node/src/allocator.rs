@@ -9,8 +9,9 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicPtr};
 
-/// No full chunk of a large model is smaller, in any format.
-const LEAST_RETURNED_BYTES: usize = 32 << 10;
+/// The chunks of a large model's state are larger. Coded chunks and the network's buffers are smaller: thousands come
+/// and go in a second, and every epoch needs their room again.
+const LEAST_RETURNED_BYTES: usize = 256 << 10;
 /// A large model's chunk. A step makes and frees thousands, which should not each be faulted in afresh.
 const SPARE: Layout = Layout::new::<[f32; 256 << 10]>();
 
