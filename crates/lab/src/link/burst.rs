@@ -2,18 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::router::Router;
-
 /// Two addresses with their ports, and the length of each datagram but the last.
 const HEADER_BYTES: usize = 14;
-/// A sender sees the wait for it as a queue, so it is well under the one that senders aim at.
-const BEAT: Duration = Duration::from_millis(3);
-/// Acknowledgements and most messages are no longer, and go at their exact time.
-const SHORT_BYTES: usize = 1000;
 
 /// A few datagrams from one address to another, as one real datagram. That saves system calls, and its header lets it
 /// travel between hosts.
@@ -82,10 +75,12 @@ impl DelayLine {
         self.bursts.insert((due, self.count), burst);
     }
 
-    /// The first, once it is due. That is never if there is none. Nothing is lost if the future is dropped.
-    pub(super) async fn take(&mut self, router: &Router) -> Burst {
-        let Some(first) = self.bursts.first_entry() else { return std::future::pending().await };
-        router.pace(first.key().0, (first.get().stride() > SHORT_BYTES).then_some(BEAT)).await;
-        first.remove()
+    pub(super) fn first_due(&self) -> Option<Instant> {
+        self.bursts.first_key_value().map(|((due, _), _)| *due)
+    }
+
+    /// The first, if it is due by then.
+    pub(super) fn take(&mut self, by: Instant) -> Option<Burst> {
+        self.bursts.first_entry().filter(|first| first.key().0 <= by).map(|first| first.remove())
     }
 }

@@ -1,6 +1,5 @@
 //! A UDP socket as seen through the emulated link. Its datagrams share the router's two queues with the streams.
 
-use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
@@ -10,19 +9,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use nix::sys::socket::setsockopt;
 use nix::sys::socket::sockopt::{RcvBuf, RcvBufForce};
 use noq::udp::{RecvMeta, Transmit};
 use noq::{AsyncUdpSocket, UdpSender};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 use swarmstep_node::transport::Datagrams;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::burst::{Burst, DelayLine};
-use super::router::{Direction, Route, Router};
+use super::router::{Direction, EARLY, Route, Router};
 
 /// So many full datagrams fit in one real one.
 const BURST_DATAGRAMS_MAX: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -65,11 +66,17 @@ impl AsyncUdpSocket for Socket {
         buffers: &mut [IoSliceMut<'_>],
         arrivals: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let burst = ready!(self.inbox.poll_recv(cx)).ok_or(io::ErrorKind::NetworkDown)?;
-        let (arrival, bytes) = (&mut arrivals[0], burst.contents().len().min(buffers[0].len()));
-        buffers[0][..bytes].copy_from_slice(&burst.contents()[..bytes]);
-        (arrival.addr, arrival.len, arrival.stride) = (burst.from().into(), bytes, burst.stride());
-        Poll::Ready(Ok(1))
+        // As many at once as the kernel would give.
+        let mut bursts = Vec::new();
+        if ready!(self.inbox.poll_recv_many(cx, &mut bursts, buffers.len().min(arrivals.len()))) == 0 {
+            return Poll::Ready(Err(io::ErrorKind::NetworkDown.into()));
+        }
+        for ((burst, buffer), arrival) in bursts.iter().zip(buffers).zip(arrivals) {
+            let bytes = burst.contents().len().min(buffer.len());
+            buffer[..bytes].copy_from_slice(&burst.contents()[..bytes]);
+            (arrival.addr, arrival.len, arrival.stride) = (burst.from().into(), bytes, burst.stride());
+        }
+        Poll::Ready(Ok(bursts.len()))
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
@@ -118,7 +125,7 @@ struct Carrier {
     leaving: DelayLine,
     arriving: DelayLine,
     /// When a datagram was last sent to each address.
-    sent_to: HashMap<SocketAddrV4, Instant>,
+    sent_to: FxHashMap<SocketAddrV4, Instant>,
     luck: ChaCha8Rng,
 }
 
@@ -151,14 +158,28 @@ impl Carrier {
     }
 
     async fn carry(mut self, departures: &mut mpsc::Receiver<Departure>, arrivals: &mpsc::Sender<Burst>) {
-        let mut buffer = vec![0; 1 << 16];
+        let (mut buffer, mut departed) = (vec![0; 1 << 16], Vec::new());
         loop {
+            let due = self.leaving.first_due().into_iter().chain(self.arriving.first_due()).min();
             tokio::select! {
-                Some(departure) = departures.recv() => self.queue_up(&departure),
-                burst = self.leaving.take(&self.router) => self.send(&burst).await,
-                Ok(bytes) = self.socket.recv(&mut buffer) => self.queue_down(&buffer[..bytes]),
-                burst = self.arriving.take(&self.router) => drop(arrivals.try_send(burst)),
+                1.. = departures.recv_many(&mut departed, WAITING_BURSTS_MAX) => {}
+                _ = self.socket.readable() => {}
+                Some(()) = OptionFuture::from(due.map(|due| self.router.pace(due, None))) => {}
             }
+            // Whatever woke it, it does all that there is to do.
+            let now = Instant::now();
+            departed.drain(..).for_each(|departure| self.queue_up(now, &departure));
+            for _ in 0..WAITING_BURSTS_MAX {
+                let Ok(bytes) = self.socket.try_recv(&mut buffer) else { break };
+                self.queue_down(now, &buffer[..bytes]);
+            }
+            while let Some(burst) = self.arriving.take(now + EARLY) {
+                let _ = arrivals.try_send(burst);
+            }
+            while let Some(burst) = self.leaving.take(now + EARLY) {
+                self.send(&burst).await;
+            }
+            tokio::task::consume_budget().await;
         }
     }
 
@@ -168,9 +189,9 @@ impl Carrier {
     }
 
     /// The sender holds datagrams for the whole way, and draws the losses of both links.
-    fn queue_up(&mut self, Departure { to, stride, contents }: &Departure) {
+    fn queue_up(&mut self, now: Instant, Departure { to, stride, contents }: &Departure) {
         let Some(route) = self.route(*to, Direction::Up) else { return };
-        let (now, near, far) = (Instant::now(), route.router.row(), route.far());
+        let (near, far) = (route.router.row(), route.far());
         self.sent_to.insert(*to, now);
         let slower = near.up_bytes_per_s().into_iter().chain(far.down_bytes_per_s()).min();
         let together = slower.map_or(usize::MAX, |rate| (rate as f64 * BURST_TIME.as_secs_f64()) as usize / stride);
@@ -194,9 +215,9 @@ impl Carrier {
         }
     }
 
-    fn queue_down(&mut self, bytes: &[u8]) {
+    fn queue_down(&mut self, now: Instant, bytes: &[u8]) {
         let Some(burst) = Burst::decode(bytes).filter(|burst| burst.to() == self.address) else { return };
-        let (now, row) = (Instant::now(), self.router.row());
+        let row = self.router.row();
         let is_reply = self.sent_to.get(&burst.from()).is_some_and(|at| now - *at < NAT_MEMORY);
         let is_let_in = |route: Route| row.is_dialable() || is_reply && row.takes_replies_from(route.far());
         if self.route(burst.from(), Direction::Down).is_some_and(is_let_in) {

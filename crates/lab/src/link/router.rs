@@ -12,7 +12,7 @@ use super::queue::Queue;
 use super::table::{Row, Table};
 
 /// Bytes that are due this soon go at once, since tokio's timers are no finer. The queue has charged for them anyway.
-const EARLY: Duration = Duration::from_millis(1);
+pub(super) const EARLY: Duration = Duration::from_millis(1);
 
 /// A timer that is later than this counts against the machine.
 const LATE: Duration = Duration::from_millis(50);
