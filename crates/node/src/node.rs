@@ -12,6 +12,7 @@ use crate::admission::Admission;
 use crate::driver::Driver;
 use crate::net::evaluations::Evaluation;
 use crate::status::{Board, DropReason};
+use crate::turns::Turns;
 use crate::{Config, Counters, Observer, RowDigests, StartError, Status, StopError, Trainer, join};
 
 const THREAD: &str = "network";
@@ -59,9 +60,9 @@ impl Node {
         let (tell, told) = mpsc::sync_channel(1);
         let life = move || {
             crate::floats::use_standard_mode();
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let started =
-                runtime.map_err(StartError::Threads).and_then(|runtime| Ok((runtime.block_on(starting)?, runtime)));
+            let started = Turns::new()
+                .map_err(StartError::Threads)
+                .and_then(|runtime| Ok((runtime.block_on(starting)?, runtime)));
             match started {
                 Ok((driver, runtime)) => {
                     let _ = tell.send(Ok((driver.id, driver.network.listen_address(), driver.admission.clone())));

@@ -80,7 +80,8 @@ impl Load {
         table.rows()[0].set_link(link(Some(self.up_mbit.into()), Some(self.down_mbit.into()), LATENCIES_MS[0]));
         table.rows()[0].set_dialable(true);
 
-        let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        // Below those that the system gives to diallers.
+        let port = 12_000 + std::process::id() % 8000;
         let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap();
         let cores = Vec::from_iter((0..CpuSet::count()).filter(|core| allowed.is_set(*core).unwrap()));
         assert!(cores.len() > self.owner_cores.max(1), "the members need a core of their own");

@@ -16,6 +16,12 @@ static ALLOCATOR: swarmstep_node::Allocator = swarmstep_node::Allocator;
 
 #[cfg(target_os = "linux")]
 fn main() {
+    use tracing_subscriber::prelude::*;
+    let wanted = std::env::var("RUST_LOG").ok().and_then(|it| it.parse::<tracing_subscriber::filter::Targets>().ok());
+    tracing_subscriber::registry()
+        .with(tracing_subscriber::fmt::layer().with_thread_ids(true))
+        .with(wanted.unwrap_or_default())
+        .init();
     let load = load::Load::of_arguments();
     match (load.role.as_deref(), &load.table) {
         (Some("owner"), Some(table)) => peers::owner(&load, table),

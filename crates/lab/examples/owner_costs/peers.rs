@@ -32,7 +32,7 @@ const MARGIN: Duration = Duration::from_millis(500);
 
 pub fn owner(load: &Load, table: &Path) {
     let table = Arc::new(Table::open(table).unwrap());
-    Bare::runtime().unwrap().block_on(async {
+    Bare::run(async {
         let (mut network, chunk) = (start(load, &table, 0).await, chunk(load));
         let (began, mut members, mut kept) = (Instant::now(), Vec::<(PeerId, usize)>::new(), Vec::new());
         let room = window(load, f64::from(load.up_mbit) / f64::from(load.members));
@@ -83,7 +83,8 @@ pub fn owner(load: &Load, table: &Path) {
             "owner: {down:.0} in + {up:.0} out = {:.0} Mbit/s on {cores:.2} cores, {cost:.2} core-s/GB",
             down + up
         );
-    });
+    })
+    .unwrap();
 }
 
 pub fn members(load: &Load, table: &Path) {
@@ -93,7 +94,7 @@ pub fn members(load: &Load, table: &Path) {
     let (mut waits, mut chunks, mut cpu) = (Vec::new(), 0, 0.0);
     std::thread::scope(|scope| {
         let (table, spawn) = (&table, |play| scope.spawn(play));
-        let play = |number| move || Bare::runtime().unwrap().block_on(member(load, table, number, from, to));
+        let play = |number| move || Bare::run(member(load, table, number, from, to)).unwrap();
         let threads = Vec::from_iter((1..=load.members).map(play).map(spawn));
         std::thread::sleep(from - Instant::now());
         cpu -= cpu_s();

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use swarmstep_protocol::{Contact, Lane, PeerId, Traffic};
 use swarmstep_tensor::Coded;
 use swarmstep_trust::Organiser;
-use tokio::runtime::Runtime;
 
 use super::{NetEvent, Network, Settings, VERSION};
 use crate::admission::Admission;
@@ -18,14 +17,15 @@ use crate::disk::Dossier;
 use crate::keys::Identity;
 use crate::transport::{Datagrams, RawTransport};
 use crate::tuning::MAX_QUEUED_CHUNK_BYTES;
+use crate::turns::Turns;
 
 /// All that lies between a node's protocol and its sockets, as it is set up for a large model.
 pub struct Bare(Network);
 
 impl Bare {
-    /// A runtime like that of a node's network thread.
-    pub fn runtime() -> io::Result<Runtime> {
-        tokio::runtime::Builder::new_current_thread().enable_all().build()
+    /// Runs a future as a node's network thread does.
+    pub fn run<F: Future>(future: F) -> io::Result<F::Output> {
+        Ok(Turns::new()?.block_on(future))
     }
 
     /// The peer whose secret key is this byte, repeated.

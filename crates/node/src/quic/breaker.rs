@@ -7,18 +7,26 @@ use std::io;
 use std::net::UdpSocket;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::{Pin, pin};
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
 use futures::future::{BoxFuture, poll_fn};
 use futures::{AsyncRead, AsyncWrite, FutureExt};
 use noq::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::Notify;
 use tracing::warn;
 
 /// One endpoint's breaker, and the runtime of its tasks.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Breaker(CancellationToken);
+pub(super) struct Breaker(Arc<Trip>);
+
+#[derive(Debug, Default)]
+struct Trip {
+    has_happened: AtomicBool,
+    news: Notify,
+}
 
 impl Breaker {
     pub(super) fn guard<T>(&self, value: T) -> Guarded<T> {
@@ -28,11 +36,15 @@ impl Breaker {
     fn run<R>(&self, call: impl FnOnce() -> Option<R>) -> io::Result<R> {
         let trip = |_| {
             warn!("using only TCP until this peer is restarted, since the QUIC library has failed");
-            self.0.cancel();
+            self.0.has_happened.store(true, SeqCst);
+            self.0.news.notify_waiters();
             None
         };
-        let outcome =
-            if self.0.is_cancelled() { None } else { catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(trip) };
+        let outcome = if self.0.has_happened.load(SeqCst) {
+            None
+        } else {
+            catch_unwind(AssertUnwindSafe(call)).unwrap_or_else(trip)
+        };
         outcome.ok_or_else(|| io::Error::other("the QUIC library has failed"))
     }
 }
@@ -59,8 +71,9 @@ impl Runtime for Breaker {
 /// Makes a call whose panic poisons no lock. A task that panics drops its own handle before anybody can catch that.
 ///
 /// A lock is not poisoned by a thread that was unwinding already when it took it. So the call is made from a destructor,
-/// during an unwinding that is begun for the purpose and runs no panic hook.
-fn without_poisoning<R>(mut call: impl FnMut() -> R) -> R {
+/// during an unwinding that is begun for the purpose and runs no panic hook. That takes microseconds, so a node's
+/// thread makes all its calls inside one such call, where the others cost nothing.
+pub(crate) fn without_poisoning<R>(mut call: impl FnMut() -> R) -> R {
     struct OnDrop<F: FnMut()>(F);
 
     impl<F: FnMut()> Drop for OnDrop<F> {
@@ -69,6 +82,9 @@ fn without_poisoning<R>(mut call: impl FnMut() -> R) -> R {
         }
     }
 
+    if std::thread::panicking() {
+        return call();
+    }
     let mut outcome = None;
     let _ = catch_unwind(AssertUnwindSafe(|| {
         let _caller = OnDrop(|| outcome = Some(catch_unwind(AssertUnwindSafe(&mut call))));
@@ -108,10 +124,14 @@ impl<T: Unpin> Guarded<T> {
 impl<F: Future + Unpin> Guarded<F> {
     /// Fails as soon as the breaker trips.
     pub(super) async fn finish(mut self) -> io::Result<F::Output> {
-        let mut tripped = pin!(self.breaker.0.clone().cancelled_owned());
+        let trip = self.breaker.0.clone();
+        let (mut tripped, mut waiting) = (pin!(trip.news.notified()), None::<Waker>);
         poll_fn(|cx| {
-            // This only asks to be woken. It is the poll below that then fails.
-            let _ = tripped.poll_unpin(cx);
+            // This only asks to be woken, which takes a lock. It is the poll below that then fails.
+            if !waiting.as_ref().is_some_and(|waker| waker.will_wake(cx.waker())) {
+                let _ = tripped.poll_unpin(cx);
+                waiting = Some(cx.waker().clone());
+            }
             self.poll(|future| future.poll(cx).map(Ok))
         })
         .await

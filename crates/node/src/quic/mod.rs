@@ -34,6 +34,7 @@ use swarmstep_protocol::PeerKey;
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
+pub(crate) use self::breaker::without_poisoning;
 use self::breaker::{Breaker, Guarded};
 use self::connection::{Connection, Muxer};
 use self::controller::Controllers;
