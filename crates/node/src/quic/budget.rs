@@ -5,9 +5,9 @@
 //! and its queue short, a flow that fills the queue is given way to, and a packet lost at random changes nothing.
 //! journal/quic.md has the measurements, and the designs that lost.
 
-use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use tracing::trace;
 
 use super::losses::Losses;
@@ -66,9 +66,9 @@ pub(super) struct Budget {
     /// Whether the last round was busy. What a round sees acknowledged was mostly sent in that one.
     was_busy: bool,
     /// The connections that have bulk to send, and when each will count as stalled.
-    senders: HashMap<u64, Instant>,
+    senders: FxHashMap<u64, Instant>,
     /// The rate that each connection's bytes in flight stand for, and when it will count as stalled.
-    uses: BTreeMap<u64, (f64, Instant)>,
+    uses: FxHashMap<u64, (f64, Instant)>,
     used_bytes_per_s: f64,
     round: Option<Round>,
 }
@@ -103,7 +103,7 @@ struct Overflow {
 pub(super) struct Ack {
     pub sent: Instant,
     pub bytes: u64,
-    /// Its connection's round trip with no queue.
+    /// The round trip that it would have had with no queue on its way out.
     pub base: Duration,
 }
 
@@ -120,8 +120,8 @@ impl Default for Budget {
             lateness: Duration::ZERO,
             has_filled_line: false,
             was_busy: false,
-            senders: HashMap::new(),
-            uses: BTreeMap::new(),
+            senders: FxHashMap::default(),
+            uses: FxHashMap::default(),
             used_bytes_per_s: 0.0,
             round: None,
         }

@@ -14,7 +14,7 @@ use tokio_util::compat::{Compat, TokioAsyncReadCompatExt};
 
 use super::breaker::Guarded;
 use super::prospects::{Failure, Prospects};
-use super::{WINDOW_BYTES, watchdog};
+use super::{WINDOW_BYTES, controller, watchdog};
 use crate::admission::Presence;
 use crate::transport::Socket;
 
@@ -29,7 +29,9 @@ pub(super) struct Connection(Arc<Guarded<noq::Connection>>);
 impl Connection {
     pub(super) async fn establish(handshake: Guarded<Connecting>) -> io::Result<Self> {
         let breaker = handshake.breaker.clone();
-        Ok(Self(Arc::new(breaker.guard(handshake.finish().await??))))
+        let connection = breaker.guard(handshake.finish().await??);
+        connection.with(controller::introduce)?;
+        Ok(Self(Arc::new(connection)))
     }
 
     pub(super) fn downgrade(&self) -> WeakConnection {
@@ -40,8 +42,11 @@ impl Connection {
         self.0.with(call)
     }
 
+    /// What this end writes on a stream of its own goes first. A link's chunks go back along the other end's.
     pub(super) async fn open(&self) -> io::Result<Joined> {
-        Ok(self.join(self.0.wait(noq::Connection::open_bi).await??))
+        let streams = self.0.breaker.guard(self.0.wait(noq::Connection::open_bi).await??);
+        streams.with(|(send, _)| send.set_priority(1))??;
+        streams.consume(|streams| self.join(streams))
     }
 
     pub(super) async fn accept(&self) -> io::Result<Joined> {

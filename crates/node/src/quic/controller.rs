@@ -8,17 +8,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use noq::PathId;
 use noq::congestion::{Controller, ControllerFactory, ControllerMetrics};
 use noq_proto::RttEstimator;
 
 use super::FIRST_ROUND_TRIP;
 use super::budget::{Ack, Budget, HEAVY_LOSS};
+use super::stamps::{Stamps, WayOut};
 
 /// The budget knows the uplink already, so a new connection need not begin with TCP's ten packets.
 const FIRST_WINDOW_BYTES: u64 = 128 << 10;
-/// Only every second packet is acknowledged at once.
+/// No window is smaller, as in TCP.
 const LEAST_PACKETS: u64 = 2;
-/// A packet that is not soon followed by another waits 25 ms for its acknowledgement, which would look like a queue.
+/// A packet that is not soon followed by another waits for its acknowledgement, which without stamps looks like a queue.
 /// An idle connection has twice this pace. It saves up 10 ms of that, so thirty that begin together send no great burst.
 const LEAST_PACKETS_PER_S: u64 = 100;
 /// Packets go one by one until the handshake is surely over. noq cuts a batch's packets to the size of its first, and
@@ -38,6 +40,8 @@ const BASE_PERIOD: Duration = Duration::from_secs(60);
 /// Links that gather packets, or ask for room first, hold a full one longer than a short one, which is no queue.
 /// Up to this much of the difference is put down to that.
 const MAX_BULK_DELAY: Duration = Duration::from_millis(8);
+/// A queue on the way back is believed over about this many packets, lest one late wake-up release a burst.
+const QUEUE_BACK_PACKETS: u32 = 16;
 const WAKE_EVERY: Duration = Duration::from_millis(50);
 /// tokio rounds a deadline up twice.
 const TIMER_GRAIN: Duration = Duration::from_millis(2);
@@ -45,12 +49,13 @@ const TIMER_GRAIN: Duration = Duration::from_millis(2);
 /// Makes the controllers of one peer.
 pub(super) struct Controllers {
     budget: Arc<Mutex<Budget>>,
+    stamps: Arc<Stamps>,
     made: AtomicU64,
 }
 
 impl Controllers {
     /// Starts a task that tells their budget how busy the machine is.
-    pub(super) fn start() -> Arc<Self> {
+    pub(super) fn start(stamps: Arc<Stamps>) -> Arc<Self> {
         let budget = Arc::<Mutex<Budget>>::default();
         let watched = Arc::downgrade(&budget);
         tokio::spawn(async move {
@@ -60,18 +65,31 @@ impl Controllers {
                 lock(&budget).on_wake(due.elapsed().saturating_sub(TIMER_GRAIN));
             }
         });
-        Arc::new(Self { budget, made: AtomicU64::new(0) })
+        Arc::new(Self { budget, stamps, made: AtomicU64::new(0) })
     }
 }
 
-fn lock(budget: &Mutex<Budget>) -> MutexGuard<'_, Budget> {
-    budget.lock().expect("nothing panics while it holds this")
+/// Tells a connection's controller whose stamps to read. The library makes it without saying where the connection leads.
+pub(super) fn introduce(connection: &noq::Connection) {
+    let address = connection.path(PathId::ZERO).and_then(|path| path.remote_address().ok());
+    let sharer = connection.congestion_state(PathId::ZERO).and_then(|copy| copy.into_any().downcast::<Sharer>().ok());
+    if let Some((address, sharer)) = address.zip(sharer) {
+        *lock(&sharer.way_out) = Some(sharer.stamps.way_to(address));
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds this")
 }
 
 impl ControllerFactory for Controllers {
     fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
         Box::new(Sharer {
             budget: self.budget.clone(),
+            stamps: self.stamps.clone(),
+            way_out: Arc::default(),
+            has_stamps: false,
+            queue_back: Duration::ZERO,
             id: self.made.fetch_add(1, Relaxed),
             mtu: mtu.into(),
             own_window: FIRST_WINDOW_BYTES as f64,
@@ -91,6 +109,11 @@ impl ControllerFactory for Controllers {
 #[derive(Clone, Debug)]
 struct Sharer {
     budget: Arc<Mutex<Budget>>,
+    stamps: Arc<Stamps>,
+    way_out: Arc<Mutex<Option<WayOut>>>,
+    has_stamps: bool,
+    /// What acknowledgements are held up by on their way here. It falls at once, and rises over a few of them.
+    queue_back: Duration,
     id: u64,
     mtu: u64,
     own_window: f64,
@@ -118,12 +141,9 @@ struct Least {
 impl Least {
     const NONE: Self = Self { of_any: None, of_full: None };
 
-    fn lower(&mut self, took: Duration, is_full: bool) {
-        let lowered = |least: Option<Duration>| Some(least.map_or(took, |least| least.min(took)));
-        self.of_any = lowered(self.of_any);
-        if is_full {
-            self.of_full = lowered(self.of_full);
-        }
+    fn lower(&mut self, took: Duration, took_if_full: Option<Duration>) {
+        self.of_any = self.of_any.into_iter().chain([took]).min();
+        self.of_full = self.of_full.into_iter().chain(took_if_full).min();
     }
 }
 
@@ -143,17 +163,22 @@ impl Sharer {
         full.map_or(short, |full| full.min(short + MAX_BULK_DELAY))
     }
 
+    /// And with the queue on the way back, which a window must cover and which is none of the sender's doing.
+    fn span(&self) -> Duration {
+        self.base() + self.queue_back
+    }
+
     fn share(&self) -> u64 {
-        self.budget().window(self.id, self.base())
+        self.budget().window(self.id, self.span())
     }
 
     fn set_in_flight(&mut self, now: Instant, bytes: u64) {
         self.in_flight = bytes;
-        self.budget().on_flight(now, self.id, bytes, self.base());
+        self.budget().on_flight(now, self.id, bytes, self.span());
     }
 
     fn queue(&self) -> Duration {
-        self.round_trip.saturating_sub(self.base())
+        self.round_trip.saturating_sub(self.span())
     }
 
     fn least_window(&self) -> u64 {
@@ -193,13 +218,18 @@ impl Controller for Sharer {
         }
         let (took, is_full) = (now - sent, 4 * bytes > 3 * self.mtu);
         self.acked_bytes += bytes;
-        self.least[0].lower(took, is_full);
+        let short_base = self.short_base();
+        let queue_out = lock(&self.way_out).as_mut().and_then(|way| way.queue(sent, short_base));
+        let back = queue_out.map_or(Duration::ZERO, |out| took.saturating_sub(short_base + out));
+        self.has_stamps = queue_out.is_some();
+        self.queue_back = back.min(self.queue_back + back.saturating_sub(self.queue_back) / QUEUE_BACK_PACKETS);
+        self.least[0].lower(took, is_full.then_some(took - back));
         self.round_trip = took.min(rtt.get());
         self.loss -= self.loss / LOSS_MEMORY_PACKETS;
         if 2.0 * self.in_flight as f64 > self.own_window {
             self.grow(bytes);
         }
-        let base = if is_full { self.base() } else { self.short_base() };
+        let base = back + if is_full { self.base() } else { self.short_base() };
         self.budget().on_ack(now, Ack { sent, bytes, base });
     }
 
@@ -207,6 +237,9 @@ impl Controller for Sharer {
         self.set_in_flight(now, in_flight);
         if has_nothing_to_send {
             self.budget().on_idle(self.id);
+        } else if 2 * in_flight >= self.window() {
+            // Its pace follows from its window, and where timers are late that holds it back before the window is full.
+            self.on_cwnd_limited();
         }
     }
 
@@ -243,7 +276,8 @@ impl Controller for Sharer {
         metrics.congestion_window = self.window();
         let least_pace = LEAST_PACKETS_PER_S * self.mtu;
         let is_idle = self.in_flight < self.least_window() && !self.budget().is_sender(self.id);
-        let is_slow = (metrics.congestion_window as f64) < least_pace as f64 * self.round_trip.as_secs_f64();
+        let is_slow =
+            !self.has_stamps && (metrics.congestion_window as f64) < least_pace as f64 * self.round_trip.as_secs_f64();
         metrics.pacing_rate = (is_idle || is_slow).then_some(if is_idle { 2 * least_pace } else { least_pace });
         metrics.send_quantum = (self.acked_bytes < UNBATCHED_BYTES).then_some(self.mtu);
         metrics

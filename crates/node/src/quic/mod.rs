@@ -6,6 +6,7 @@
 //! idle, since the kernel closes it for a process that is killed, and nothing does that for QUIC. Only a [`Punch`] does
 //! without TCP.
 
+mod acknowledgements;
 mod breaker;
 mod budget;
 mod connection;
@@ -16,6 +17,7 @@ mod prospects;
 mod punch;
 mod race;
 mod sightings;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -43,6 +45,7 @@ use self::prospects::{Failure, Prospects};
 pub(crate) use self::punch::Punch;
 pub(crate) use self::race::Race;
 use self::sightings::Sightings;
+use self::stamps::Stamps;
 use crate::admission::Doorway;
 use crate::keys::Identity;
 use crate::transport::{Datagrams, Socket};
@@ -88,10 +91,8 @@ impl Quic {
     /// Takes the UDP port of the same number as the TCP port at `address`.
     pub(crate) fn open(&self, address: SocketAddr) {
         let Some(bind) = &self.datagrams else { return };
-        let mut transport = transport_config();
-        transport.congestion_controller_factory(Controllers::start());
         let (config, breaker) = (EndpointConfig::default(), Breaker::default());
-        match bind(address).and_then(|socket| endpoint(&self.identity, config, socket, transport, breaker.clone())) {
+        match bind(address).and_then(|socket| node_endpoint(&self.identity, config, socket, breaker.clone())) {
             Ok(endpoint) => {
                 self.pairing.answer_calls(self.endpoint.get_or_init(|| breaker.guard(endpoint).into()).clone())
             }
@@ -169,7 +170,6 @@ fn identify(connection: &Connection) -> io::Result<(PeerId, PeerKey)> {
 }
 
 fn transport_config() -> TransportConfig {
-    // Fewer acknowledgements would save processor time, but asking for them can make noq panic: see journal/quic.md.
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams((MAX_STREAMS as u32).into())
@@ -183,6 +183,20 @@ fn transport_config() -> TransportConfig {
         // The sessions time silence, and do not hold this peer's own sleep against others.
         .max_idle_timeout(None);
     config
+}
+
+/// An endpoint whose connections share one budget. Each must be [introduced](controller::introduce) to its controller.
+fn node_endpoint(
+    identity: &Identity,
+    mut config: EndpointConfig,
+    socket: Box<dyn noq::AsyncUdpSocket>,
+    breaker: Breaker,
+) -> io::Result<Endpoint> {
+    let (mut transport, stamps) = (transport_config(), Stamps::new());
+    let socket = stamps.fit(&mut config, socket);
+    transport.ack_frequency_config(Some(acknowledgements::frequency()));
+    transport.congestion_controller_factory(Controllers::start(stamps));
+    endpoint(identity, config, socket, transport, breaker)
 }
 
 fn endpoint(

@@ -16,6 +16,7 @@ use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, SignatureScheme};
 
+use super::acknowledgements::Guarded;
 use crate::keys::Identity;
 
 /// What DER puts before the 32 bytes of an Ed25519 public key, and of a secret one (RFC 8410).
@@ -23,7 +24,7 @@ const PUBLIC_KEY_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70
 const SECRET_KEY_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
 
 /// How to dial, and how to answer.
-pub(super) fn configs(identity: &Identity) -> (QuicClientConfig, QuicServerConfig) {
+pub(super) fn configs(identity: &Identity) -> (Guarded<QuicClientConfig>, Guarded<QuicServerConfig>) {
     let secret = [&SECRET_KEY_PREFIX[..], &identity.to_bytes()[..32]].concat();
     let signer = ring::sign::any_eddsa_type(&secret.into()).expect("any 32 bytes are a secret key");
     let public = [&PUBLIC_KEY_PREFIX[..], &identity.key().0].concat();
@@ -46,7 +47,8 @@ pub(super) fn configs(identity: &Identity) -> (QuicClientConfig, QuicServerConfi
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
     // Every connection proves both keys afresh.
     (client.resumption, client.enable_sni, server.send_tls13_tickets) = (Resumption::disabled(), false, 0);
-    (client.try_into().expect("ring has QUIC's cipher"), server.try_into().expect("ring has QUIC's cipher"))
+    let reason = "ring has QUIC's cipher";
+    (Guarded(client.try_into().expect(reason)), Guarded(server.try_into().expect(reason)))
 }
 
 /// The key that the other end of a finished handshake has proved.

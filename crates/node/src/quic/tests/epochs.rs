@@ -20,14 +20,20 @@ struct Home {
     down_mbit: f64,
     /// Of its contribution.
     chunk_bytes: usize,
+    update_chunk_bytes: usize,
     /// See [`push`].
     favour: usize,
 }
 
-const DSL_HOME: Home =
-    Home { line: Line { up_mbit: 10.0, round_trip_ms: 140, ..CABLE }, down_mbit: 60.0, chunk_bytes: 8200, favour: 1 };
+const DSL_HOME: Home = Home {
+    line: Line { up_mbit: 10.0, round_trip_ms: 140, ..CABLE },
+    down_mbit: 60.0,
+    chunk_bytes: 8200,
+    update_chunk_bytes: UPDATE_CHUNK_BYTES,
+    favour: 1,
+};
 const CABLE_HOME: Home =
-    Home { line: Line { round_trip_ms: 70, ..CABLE }, down_mbit: 300.0, chunk_bytes: 34_800, favour: 1 };
+    Home { line: Line { round_trip_ms: 70, ..CABLE }, down_mbit: 300.0, chunk_bytes: 34_800, ..DSL_HOME };
 
 /// Sends chunks from the first end of each link in turn, as the protocol does: only `window_bytes` go unanswered.
 /// The first three links get `favour` times the others' share.
@@ -58,12 +64,19 @@ async fn push(links: &[(Connection, Connection)], favour: usize, chunk_bytes: us
 
 /// Five epochs. Each upload begins `lead_s` before a download of the update should end, and full packets are
 /// `bulk_ms` late. Gives the share of the uplink that the last four got, and the 99th percentile of its queue in ms.
-async fn epochs(
-    Home { line, down_mbit, chunk_bytes, favour }: Home,
+async fn epochs(home: Home, owners: usize, lead_s: f64, bulk_ms: u64) -> (f64, u128) {
+    let (times, queue_ms) = uploads(home, owners, lead_s, bulk_ms).await;
+    let least_s = (CHUNKS * home.chunk_bytes) as f64 * 8e-6 / home.line.up_mbit + home.line.round_trip_ms as f64 / 1e3;
+    (4.0 * least_s / times[1..].iter().sum::<f64>(), queue_ms)
+}
+
+/// The same, but gives each upload's seconds.
+async fn uploads(
+    Home { line, down_mbit, chunk_bytes, update_chunk_bytes, favour }: Home,
     owners: usize,
     lead_s: f64,
     bulk_ms: u64,
-) -> (f64, u128) {
+) -> (Vec<f64>, u128) {
     let (world, mut outwards) = (World::new(line), Vec::new());
     let (peer, round_trip_s) = (world.peer(), line.round_trip_ms as f64 / 1e3);
     world.limit_downlink(down_mbit);
@@ -86,7 +99,7 @@ async fn epochs(
     let (mut times, mut queues) = (Vec::new(), Vec::new());
     for _ in 0..5 {
         let upload = async {
-            sleep(Duration::from_secs_f64((seconds(UPDATE_CHUNK_BYTES, down_mbit) - lead_s).max(0.0))).await;
+            sleep(Duration::from_secs_f64((seconds(update_chunk_bytes, down_mbit) - lead_s).max(0.0))).await;
             let (began, mut pushed) =
                 (Instant::now(), std::pin::pin!(push(&outwards, favour, chunk_bytes, window(line.up_mbit))));
             while tokio::time::timeout(Duration::from_millis(3), &mut pushed).await.is_err() {
@@ -94,11 +107,11 @@ async fn epochs(
             }
             times.push(began.elapsed().as_secs_f64());
         };
-        tokio::join!(push(&inwards, 1, UPDATE_CHUNK_BYTES, window(down_mbit)), upload);
+        tokio::join!(push(&inwards, 1, update_chunk_bytes, window(down_mbit)), upload);
         sleep(Duration::from_secs(3)).await;
     }
     queues.sort_unstable();
-    (4.0 * seconds(chunk_bytes, line.up_mbit) / times[1..].iter().sum::<f64>(), queues[queues.len() * 99 / 100])
+    (times, queues[queues.len() * 99 / 100])
 }
 
 #[tokio::test(start_paused = true)]
@@ -137,5 +150,39 @@ fn many_homes() {
             });
             println!("{} | {} Mbit/s, {} owners, bulk {} ms late", row.join(" | "), home.line.up_mbit, case.0, case.1);
         }
+    }
+}
+
+/// For journal/network-costs.md: `cargo test -p swarmstep-node short_uploads -- --ignored --nocapture`. Each figure is an
+/// upload's time over the least possible, which is its packets' time on the line and the farthest round trip.
+#[test]
+#[ignore = "a measurement"]
+fn short_uploads() {
+    let fibre = Home { line: Line { up_mbit: 300.0, round_trip_ms: 40, ..CABLE }, down_mbit: 500.0, ..CABLE_HOME };
+    let play = |home: Home, seconds: f64, (owners, favour, jitter_ms, downloads)| {
+        let bytes = |mbit: f64| (mbit / 8e-6 * seconds) as usize / CHUNKS;
+        let (update_chunk_bytes, lead_s) =
+            if downloads { (bytes(home.down_mbit), 10.0) } else { (UPDATE_CHUNK_BYTES, -0.5) };
+        let line = Line { jitter_ms, ..home.line };
+        let home = Home { line, chunk_bytes: bytes(line.up_mbit), update_chunk_bytes, favour, ..home };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        let (times, queue_ms) = runtime.block_on(uploads(home, owners, lead_s, 0));
+        let least_s = seconds / 0.977 + (line.round_trip_ms + 3 * (owners as u64 - 1)) as f64 / 1e3;
+        format!(
+            "{:.2} {:.2} {:.2} {queue_ms:3}",
+            times[0] / least_s,
+            times[1] / least_s,
+            times[2..].iter().sum::<f64>() / 3.0 / least_s
+        )
+    };
+    println!(
+        "the first, the second, the next three, and the queue: to 10 owners | to 24 | to 60 | to 12 during a download"
+    );
+    for (home, seconds) in [(DSL_HOME, 2.0), (DSL_HOME, 5.0), (CABLE_HOME, 2.0), (CABLE_HOME, 5.0), (fibre, 2.0)] {
+        let cases = [(10, 1, 0, false), (24, 6, 4, false), (60, 1, 4, false), (12, 1, 0, true)];
+        let row = std::thread::scope(|scope| {
+            cases.map(|case| scope.spawn(move || play(home, seconds, case))).map(|it| it.join().unwrap())
+        });
+        println!("{} | {} Mbit/s for {seconds} s", row.join(" | "), home.line.up_mbit);
     }
 }

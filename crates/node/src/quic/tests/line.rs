@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::keys::Identity;
-use crate::quic::{Controllers, WINDOW_BYTES, endpoint, transport_config};
+use crate::quic::{WINDOW_BYTES, controller, endpoint, node_endpoint, transport_config};
 
 /// The home's machines have the ports below this.
 const FIRST_FAR_PORT: u16 = 100;
@@ -49,6 +49,7 @@ struct State {
     downlink: Option<(f64, Instant)>,
     /// How much longer a full packet takes than a short one, beyond its time on the lines.
     bulk_delay: Duration,
+    has_old_receivers: bool,
     inboxes: HashMap<u16, Inbox>,
     count: u64,
 }
@@ -73,6 +74,7 @@ impl World {
             uplink_drained_at,
             downlink: None,
             bulk_delay: Duration::ZERO,
+            has_old_receivers: false,
             inboxes: HashMap::new(),
             count: 0,
         })))
@@ -84,31 +86,24 @@ impl World {
     }
 
     fn node(&self, port: u16) -> Endpoint {
-        let mut transport = transport_config();
-        transport.congestion_controller_factory(Controllers::start());
-        self.machine(port, transport)
+        let (identity, config, socket) = self.plug_in(port);
+        node_endpoint(&identity, config, socket, Default::default()).unwrap()
     }
 
     /// Another machine there, which uses Cubic as most TCP does.
     pub fn housemate(&self) -> Endpoint {
-        self.machine(2, transport_config())
+        self.machine(2)
     }
 
     /// Connects to a new receiver, which adds what it reads to `bytes`.
     pub async fn connect(&self, from: &Endpoint, bytes: &Arc<AtomicU64>) -> Connection {
         let port = self.free_port();
-        let (far, bytes) = (self.machine(port, transport_config()), bytes.clone());
-        tokio::spawn(async move {
-            let connection = far.accept().await.unwrap().await.unwrap();
-            connection.set_receive_window(WINDOW_BYTES.into());
-            while let Ok((_, mut stream)) = connection.accept_bi().await {
-                let mut buffer = vec![0; 1 << 16];
-                while let Ok(Some(count)) = stream.read(&mut buffer).await {
-                    bytes.fetch_add(count as u64, Relaxed);
-                }
-            }
-        });
-        from.connect(address(port), "peer").unwrap().await.unwrap()
+        let is_old = self.0.lock().unwrap().has_old_receivers;
+        let (far, bytes) = (if is_old { self.machine(port) } else { self.node(port) }, bytes.clone());
+        tokio::spawn(async move { drain(far.accept().await.unwrap().await.unwrap(), bytes).await });
+        let near = from.connect(address(port), "peer").unwrap().await.unwrap();
+        controller::introduce(&near);
+        near
     }
 
     /// Connects to a new node. Gives the home's end and the far one.
@@ -117,7 +112,17 @@ impl World {
         let far = self.node(port);
         let (near, far) =
             tokio::join!(from.connect(address(port), "peer").unwrap(), async { far.accept().await.unwrap().await });
-        (near.unwrap(), far.unwrap())
+        let (near, far) = (near.unwrap(), far.unwrap());
+        [&near, &far].into_iter().for_each(controller::introduce);
+        (near, far)
+    }
+
+    /// The far end of a connection between a housemate and a server, which both use Cubic. The housemate reads all.
+    pub async fn server(&self) -> Connection {
+        let far = self.machine(self.free_port());
+        let near = self.housemate().connect(far.local_addr().unwrap(), "peer").unwrap();
+        tokio::spawn(async { drain(near.await.unwrap(), Arc::default()).await });
+        far.accept().await.unwrap().await.unwrap()
     }
 
     fn free_port(&self) -> u16 {
@@ -127,6 +132,11 @@ impl World {
     /// As a link does that gathers packets, or must ask for room before it sends a long one.
     pub fn delay_bulk(&self, delay: Duration) {
         self.0.lock().unwrap().bulk_delay = delay;
+    }
+
+    /// Those that are connected from now on write no stamps, as before version 3003.
+    pub fn use_old_receivers(&self) {
+        self.0.lock().unwrap().has_old_receivers = true;
     }
 
     pub fn limit_downlink(&self, mbit: f64) {
@@ -142,14 +152,29 @@ impl World {
         self.0.lock().unwrap().line.up_mbit = up_mbit;
     }
 
-    fn machine(&self, port: u16, transport: noq::TransportConfig) -> Endpoint {
+    fn machine(&self, port: u16) -> Endpoint {
+        let (identity, config, socket) = self.plug_in(port);
+        endpoint(&identity, config, socket, transport_config(), Default::default()).unwrap()
+    }
+
+    fn plug_in(&self, port: u16) -> (Identity, noq::EndpointConfig, Box<dyn AsyncUdpSocket>) {
         let inbox = Inbox { packets: BTreeMap::new(), drained_at: Instant::now(), reader: None };
         self.0.lock().unwrap().inboxes.insert(port, inbox);
         let socket = Socket { plug: Plug { world: self.clone(), port }, timer: Box::pin(sleep(Duration::ZERO)) };
         let mut config = noq::EndpointConfig::default();
         config.rng_seed(Some([port as u8; 32]));
-        endpoint(&Identity::from_secret([port as u8; 32]), config, Box::new(socket), transport, Default::default())
-            .unwrap()
+        (Identity::from_secret([port as u8; 32]), config, Box::new(socket))
+    }
+}
+
+async fn drain(connection: Connection, bytes: Arc<AtomicU64>) {
+    controller::introduce(&connection);
+    connection.set_receive_window(WINDOW_BYTES.into());
+    while let Ok((_, mut stream)) = connection.accept_bi().await {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(Some(count)) = stream.read(&mut buffer).await {
+            bytes.fetch_add(count as u64, Relaxed);
+        }
     }
 }
 

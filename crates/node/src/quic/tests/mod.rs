@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use noq::Connection;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -42,7 +43,11 @@ async fn flood(connection: Connection) {
 
 /// A minute, in which the peer uploads three times for 15 s and rests between. `midway` is done in the first.
 async fn minute(line: Line, receivers: usize, has_housemate: bool, midway: fn(&World)) -> Seen {
-    let (world, [ours, theirs]) = (World::new(line), [(); 2].map(|()| Arc::new(AtomicU64::new(0))));
+    minute_in(World::new(line), line, receivers, has_housemate, midway).await
+}
+
+async fn minute_in(world: World, line: Line, receivers: usize, has_housemate: bool, midway: fn(&World)) -> Seen {
+    let [ours, theirs] = [(); 2].map(|()| Arc::new(AtomicU64::new(0)));
     let (peer, mut connections, mut others) = (world.peer(), Vec::new(), JoinSet::new());
     if has_housemate {
         others.spawn(flood(world.connect(&world.housemate(), &theirs).await));
@@ -84,6 +89,28 @@ async fn a_housemate_keeps_a_third_of_the_line_and_the_peer_is_not_starved() {
     for (line, receivers) in [(CABLE, 1), (CABLE, 30), (SHORT_QUEUE, 1), (SHORT_QUEUE, 30)] {
         let seen = minute(line, receivers, true, |_| ()).await;
         assert!(seen.housemates_share > 1.0 / 3.0 && seen.peers_share > 0.05, "{line:?} to {receivers}: {seen:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_downlink_is_not_taken_for_a_full_uplink() {
+    for receivers in [1, 12] {
+        let world = World::new(CABLE);
+        world.limit_downlink(40.0);
+        let server = world.server().await;
+        tokio::spawn(sleep(Duration::from_secs(3)).then(|()| flood(server)));
+        let seen = minute_in(world, CABLE, receivers, false, |_| ()).await;
+        assert!(seen.peers_share > 0.85 && seen.queue_ms[0] < 20, "to {receivers}: {seen:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_to_peers_that_write_no_stamps_fills_the_line_too() {
+    for (line, receivers) in [(CABLE, 30), (SHORT_QUEUE, 1), (LOSSY, 1), (LOSSY, 30)] {
+        let world = World::new(line);
+        world.use_old_receivers();
+        let seen = minute_in(world, line, receivers, false, |_| ()).await;
+        assert!(seen.peers_share > 0.9 && seen.queue_ms[1] < 50, "{line:?} to {receivers}: {seen:?}");
     }
 }
 
