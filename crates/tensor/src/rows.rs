@@ -9,12 +9,14 @@ const LEAST_WIDTH: u64 = 4;
 
 impl Model {
     /// The places in chunk `index` of a gradient at which a tensor or one of its rows begins, in rising order.
+    /// Where one tensor ends and the next begins, the place is listed twice.
     pub fn row_starts(&self, index: u32) -> Vec<u32> {
         let first = u64::from(index) * self.chunk_len() as u64;
         let (end, mut offset, mut starts) = (first + self.gradient_chunk_len(index) as u64, 0, Vec::new());
         for tensor in self.tensors().iter().filter(|tensor| tensor.parameters() > 0) {
             let (width, tensor_end) = (row_width(tensor), offset + tensor.parameters());
             let first_row = offset + first.saturating_sub(offset).next_multiple_of(width);
+            starts.extend((first + 1..end).contains(&offset).then(|| (offset - first) as u32));
             starts.extend((first_row..tensor_end.min(end)).step_by(width as usize).map(|at| (at - first) as u32));
             offset = tensor_end;
         }
@@ -40,6 +42,6 @@ mod tests {
         let model = Model::new(tensors, groups, Schedule::constant(1.0)).with_chunk_len(25);
         let starts =
             (0..model.gradient_chunks()).flat_map(|at| model.row_starts(at).into_iter().map(move |it| 25 * at + it));
-        assert_eq!(Vec::from_iter(starts), [0, 10, 20, 30, 37, 55, 73, 83, 99]);
+        assert_eq!(Vec::from_iter(starts), [0, 10, 20, 30, 30, 37, 37, 55, 73, 73, 83, 83, 99]);
     }
 }

@@ -194,7 +194,8 @@ fn noise_stays_in_its_block_and_zero_blocks_stay_zero() {
         let update = codec.sum(&[group], &[], Some(2.0), Stage::Update).decode();
         assert!(update.values()[BLOCK_LEN..2 * BLOCK_LEN].iter().all(|value| *value == 0.0), "{codec}");
         // Below one bit, a block's own noise is up to three times its values.
-        let most = if matches!(codec.format(Stage::Contribution).of_blocks(), Format::OneOf(_)) { 30.0 } else { 10.0 };
+        let is_coarse = matches!(codec.format(Stage::Contribution).of_blocks(), Format::OneOf(_) | Format::Trellis(_));
+        let most = if is_coarse { 30.0 } else { 10.0 };
         assert!(update.values()[2 * BLOCK_LEN..].iter().all(|value| value.abs() < most), "{codec}");
     }
 }

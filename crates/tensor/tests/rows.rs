@@ -35,8 +35,9 @@ fn error(found: &[f32], exact: &[f32], is_chosen: impl Fn(usize) -> bool) -> f64
     chosen().map(|(found, exact)| (found - exact).powi(2)).sum::<f64>() / chosen().map(|(_, it)| it * it).sum::<f64>()
 }
 
-fn lossy() -> [Codec; 7] {
-    ["int8", "rot1-1", "rot2-4", "rot3-3", "rot4-4", "fitted-1of4", "fitted-1of64"].map(|name| name.parse().unwrap())
+fn lossy() -> [Codec; 8] {
+    ["int8", "rot1-1", "rot2-4", "rot3-3", "rot4-4", "fitted-1of4", "fitted-1of64", "trellis"]
+        .map(|name| name.parse().unwrap())
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Settings and amendments in words, for `amend`, `sign` and `audit`.
 
 use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Halt, Seal, Settings};
-use swarmstep_tensor::{Codec, Decay};
+use swarmstep_tensor::{Codec, Decay, Feedback, Stage};
 
 use super::forecast::Forecast;
 
@@ -148,7 +148,8 @@ pub fn consequences(run: &Forecast, added: &[Amendment]) -> Vec<String> {
             left => format!("The run ends after {left} more steps, when the rate is 0."),
         }));
     }
-    if matches!(before.codec, Codec::Fitted { .. }) != matches!(after.codec, Codec::Fitted { .. }) {
+    let lookahead = |codec: Codec| Feedback::suited_to(0, codec.format(Stage::Update)).lookahead;
+    if lookahead(before.codec) != lookahead(after.codec) {
         lines.push(
             "Muon's lookahead stays as it was chosen for the first codec, so the run may learn more slowly.".into(),
         );

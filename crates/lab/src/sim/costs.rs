@@ -45,6 +45,8 @@ impl Rates {
                 let rest = Self::of(format.of_blocks());
                 (rest.encode_ns + 2.8, rest.add_ns + 0.6, rest.decode_ns + 0.6)
             }
+            // The search takes a step for each bit, but finer rates have less else to do.
+            Format::Trellis(size) => ((2.2 + 6.8 * size.bits()).min(10.5), 1.2, 1.2 + 0.15 * size.bits()),
         };
         Self { encode_ns, add_ns, decode_ns }
     }
@@ -53,7 +55,8 @@ impl Rates {
 /// Encoding a pile.
 pub fn gather(charter: &Charter, named: Option<Format>) -> Duration {
     let format = charter.upload_format(named);
-    let in_round = if matches!(format, Format::Factored(_)) { FACTORED_ENCODING_IN_ROUND } else { 1.0 };
+    let in_round =
+        if matches!(format, Format::Factored(_) | Format::Trellis(_)) { FACTORED_ENCODING_IN_ROUND } else { 1.0 };
     shared(charter, in_round * encoding_s(format, charter.model.parameters() as usize))
 }
 
@@ -65,7 +68,8 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
     let add_ns = if charter.upload_formats().next().is_some() { parts.decode_ns } else { parts.add_ns };
     let added: usize = columns.iter().flatten().map(|part| part.value_count()).sum();
     let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
-    let in_round = if matches!(format, Format::Factored(_)) { FACTORED_SUMS_IN_ROUND } else { 1.0 };
+    let in_round =
+        if matches!(format, Format::Factored(_) | Format::Trellis(_)) { FACTORED_SUMS_IN_ROUND } else { 1.0 };
     let adding_s = (added as f64 * add_ns + given as f64 * parts.decode_ns) / 1e9;
     shared(charter, in_round * (adding_s + encoding_s(format, given)))
 }

@@ -43,7 +43,17 @@ fn measured_over_true(charter: &Charter, gradients: &[Chunk]) -> f32 {
 fn the_codecs_noise_is_no_part_of_the_norm_that_is_clipped() {
     for (trainers, stride) in [(&[1][..], 1), (&[1, 2], 1), (&[1, 1], 1), (&[1, 2, 3, 4, 5], 1), (&[1, 2], 3)] {
         let gradients = Vec::from_iter(trainers.iter().map(|&trainer| gradient(trainer, stride)));
-        for codec in ["factored", "factored-1of64", "fitted-2bit", "fitted-1of8", "rot1-1", "rot4-4", "int8"] {
+        for codec in [
+            "trellis",
+            "trellis-0.25",
+            "factored",
+            "factored-1of64",
+            "fitted-2bit",
+            "fitted-1of8",
+            "rot1-1",
+            "rot4-4",
+            "int8",
+        ] {
             let ratio = measured_over_true(&charter(codec), &gradients);
             assert!((ratio - 1.0).abs() < 0.03, "{codec}, trainers {trainers:?}, stride {stride}: {ratio}");
         }

@@ -10,6 +10,10 @@ pub(super) const LANES: usize = 8;
 
 pub(super) type Block = [f32; BLOCK_LEN];
 
+/// So that no vector straddles two cache lines.
+#[repr(align(64))]
+pub(super) struct Aligned<T>(pub T);
+
 /// One bit for each value of a block, in a word for each lane. The first row has the words' highest bits.
 #[derive(Clone, Copy)]
 pub(super) struct BitPlane<S: Simd>(pub i32x8<S>);

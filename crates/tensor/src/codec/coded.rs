@@ -14,7 +14,9 @@ use super::level::level;
 use super::noise::draw;
 use super::packed::{Fit, Packed, Packer};
 use super::total::{Term, Total};
+use super::trellis::{self, Trellis};
 use crate::chunk::ChunkBuffer;
+use crate::scratch::Scratch;
 use crate::{Chunk, Hash};
 
 /// An immutable chunk in some [`Format`]. Clones share the bytes, the hash and the peak.
@@ -51,6 +53,22 @@ impl Shared {
         Packed::new(self.format, self.value_count, &self.bytes)
     }
 
+    fn is_trellis(&self) -> bool {
+        matches!(self.format, Format::Trellis(_))
+    }
+
+    /// Only for a trellis format. `None` if its values are not finite.
+    fn trellis(&self) -> Option<Trellis<'_>> {
+        Trellis::read(&self.bytes, self.format.bytes(self.value_count), self.value_count)
+    }
+
+    fn peak(&self) -> f32 {
+        match self.is_trellis() {
+            true => self.trellis().map_or(f32::INFINITY, |trellis| trellis.peak()),
+            false => self.sections().peak() + self.low_rank_peak(),
+        }
+    }
+
     fn low_rank_peak(&self) -> f32 {
         LowRank::of(self.sections(), self.value_count).map_or(0.0, |low_rank| low_rank.peak())
     }
@@ -75,6 +93,14 @@ impl Coded {
 
     fn pack(total: Total, format: Format, fit: Fit, row_starts: &[u32], seed: u64) -> Self {
         let value_count = total.value_count;
+        if let Format::Trellis(_) = format {
+            let mut blocks = total.into_blocks();
+            let values = &mut blocks.as_flattened_mut()[..value_count];
+            let bytes = trellis::encode(values, row_starts, format.bytes(value_count), fit, seed);
+            return Self::packed(format, value_count, bytes);
+        }
+        // The other formats do not ask where tensors end.
+        let row_starts = &Vec::from_iter(row_starts.chunk_by(u32::eq).map(|same| same[0]));
         let mut bytes = vec![0; format.bytes(value_count)];
         let (blocks, section) = bytes.split_at_mut(format.of_blocks().bytes(value_count));
         let mut packer = Packer::new(format.of_blocks(), fit, value_count, seed, blocks);
@@ -129,29 +155,51 @@ impl Coded {
     }
 
     pub(super) fn sum(format: Format, parts: &[Self], row_starts: &[u32], divide_by: Option<f32>, to: Stage) -> Self {
-        let (value_count, first) = (Self::common_len(parts), &parts[0]);
+        let first = &parts[0];
         if format == Format::F32 {
             return crate::sum(&parts.iter().map(Self::decode).collect::<Vec<_>>(), divide_by).into();
         }
         if parts.len() == 1 && divide_by.is_none() && first.format() == format {
             return first.clone();
         }
-        Self::pack(
-            Total::new(parts.iter().map(Self::term), value_count, divide_by),
-            format,
-            Fit::Unbiased,
-            row_starts,
-            first.seed_for_sum(to),
-        )
+        Self::add_up(parts, divide_by, |total| {
+            Self::pack(total, format, Fit::Unbiased, row_starts, first.seed_for_sum(to))
+        })
+    }
+
+    /// Gives `then` the parts' sum. A trellis format's rows come in an order of their own, so those parts are added first.
+    fn add_up<T>(parts: &[Self], divide_by: Option<f32>, then: impl FnOnce(Total) -> T) -> T {
+        let (value_count, mut terms, mut of_trellises) = (Self::common_len(parts), Vec::new(), None);
+        for part in parts {
+            match &part.0 {
+                Contents::Plain(chunk) => terms.push(Term::Plain(chunk.values())),
+                Contents::Packed(shared) if shared.is_trellis() => {
+                    let total = of_trellises.get_or_insert_with(|| {
+                        let mut zeros = Scratch::new(value_count);
+                        zeros.fill(0.0);
+                        zeros
+                    });
+                    match shared.trellis() {
+                        Some(trellis) => trellis.add_to(total),
+                        None => total.fill(f32::NAN),
+                    }
+                }
+                Contents::Packed(shared) => terms.push(Term::Packed(shared.sections())),
+            }
+        }
+        then(Total::new(terms.into_iter().chain(of_trellises.as_deref().map(Term::Plain)), value_count, divide_by))
+    }
+
+    /// That with which it was encoded. `f32` has none.
+    fn seed(&self) -> Option<u64> {
+        let Contents::Packed(shared) = &self.0 else { return None };
+        shared.bytes.first_chunk().copied().map(u64::from_le_bytes)
     }
 
     /// A sum needs a fresh rotation, since the parts' errors depend on theirs. Groups whose contributions share a seed
     /// arrive at the same one, however many they are.
     fn seed_for_sum(&self, to: Stage) -> u64 {
-        match self.term() {
-            Term::Plain(_) => self.hash().prefix(),
-            Term::Packed(packed) => draw(!packed.seed, to as u64),
-        }
+        self.seed().map_or_else(|| self.hash().prefix(), |seed| draw(!seed, to as u64))
     }
 
     /// A group's sum in a rotating `format`, which says how much noise its parts had. Any number will do for a seed, so
@@ -159,22 +207,23 @@ impl Coded {
     ///
     /// The parts must have seeds of their own, so that their errors are independent.
     pub fn sum_noting_noise(format: Format, parts: &[Self], row_starts: &[u32]) -> Self {
-        let total = Total::new(parts.iter().map(Self::term), Self::common_len(parts), None);
         let noise = parts.iter().map(Self::own_noise).sum::<f64>().sqrt() as f32;
         let seed = parts[0].seed_for_sum(Stage::GroupSum) << u32::BITS | u64::from(noise.to_bits());
-        Self::pack(total, format, Fit::Unbiased, row_starts, seed)
+        Self::add_up(parts, None, |total| Self::pack(total, format, Fit::Unbiased, row_starts, seed))
     }
 
     /// The expected squared error of a [sum that notes its noise](Self::sum_noting_noise), with that of its parts.
     pub fn noted_noise(&self) -> f64 {
-        let Term::Packed(packed) = self.term() else { return 0.0 };
-        let of_parts = Some(f32::from_bits(packed.seed as u32)).filter(|length| length.is_finite());
+        let of_parts = self.seed().map(|seed| f32::from_bits(seed as u32)).filter(|length| length.is_finite());
         self.own_noise() + f64::from(of_parts.unwrap_or(0.0)).powi(2)
     }
 
     fn own_noise(&self) -> f64 {
-        let Term::Packed(packed) = self.term() else { return 0.0 };
-        dispatch!(level(), simd => packed.noise(simd, self.value_count()))
+        match &self.0 {
+            Contents::Plain(_) => 0.0,
+            Contents::Packed(shared) if shared.is_trellis() => shared.trellis().map_or(0.0, |trellis| trellis.noise()),
+            Contents::Packed(shared) => dispatch!(level(), simd => shared.sections().noise(simd, shared.value_count)),
+        }
     }
 
     /// Adds the parts and divides by `divide_by`, with no rounding but that of `f32`.
@@ -184,10 +233,11 @@ impl Coded {
     pub fn total(parts: &[Self], divide_by: Option<f32>) -> Chunk {
         let len = Self::common_len(parts);
         let mut values = Vec::with_capacity(len);
-        Total::new(parts.iter().map(Self::term), len, divide_by).for_each_tile(|_, blocks| {
+        let take = |_, blocks: &mut [Block]| {
             let tile = blocks.as_flattened();
             values.extend_from_slice(&tile[..tile.len().min(len - values.len())]);
-        });
+        };
+        Self::add_up(parts, divide_by, |total| total.for_each_tile(take));
         Chunk::from_values(values)
     }
 
@@ -195,13 +245,6 @@ impl Coded {
         let value_count = parts.first().expect("a sum has at least one part").value_count();
         assert!(parts.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");
         value_count
-    }
-
-    fn term(&self) -> Term<'_> {
-        match &self.0 {
-            Contents::Plain(chunk) => Term::Plain(chunk.values()),
-            Contents::Packed(shared) => Term::Packed(shared.sections()),
-        }
     }
 
     /// The values. `f32` copies nothing.
@@ -264,14 +307,14 @@ impl Coded {
     pub fn peak(&self) -> f32 {
         match &self.0 {
             Contents::Plain(chunk) => chunk.peak(),
-            Contents::Packed(shared) => *shared.peak.get_or_init(|| shared.sections().peak() + shared.low_rank_peak()),
+            Contents::Packed(shared) => *shared.peak.get_or_init(|| shared.peak()),
         }
     }
 
     /// The decoded values' root mean square is no larger. It needs no decoding, and is tight for a dense "1 of n".
     pub fn rms_bound(&self) -> f32 {
         match &self.0 {
-            Contents::Packed(shared) if shared.format.rotates() => {
+            Contents::Packed(shared) if shared.format.rotates() && !shared.is_trellis() => {
                 (shared.sections().energy() / shared.value_count.max(1) as f64).sqrt() as f32 + shared.low_rank_peak()
             }
             _ => self.peak(),

@@ -3,7 +3,7 @@
 //! `f32` is the values and nothing else. The others cut the chunk into blocks of 256 values, pad the last with zeros,
 //! and are an 8-byte seed, then a 2-byte scale for each block (not `bf16`), then each block's codes, then the
 //! [factors](super::factors) if the format has them, then the [gains](super::gains) of the few blocks that have any
-//! (not `bf16`). Numbers are little-endian.
+//! (not `bf16`). Numbers are little-endian. The [trellis](super::trellis) formats have a layout of their own.
 //! Any bytes of the right length mean something, if only "not finite".
 
 use std::fmt;
@@ -18,6 +18,8 @@ use super::one_of;
 pub(super) const SEED_BYTES: usize = size_of::<u64>();
 /// This gives 256 rows of 1,024 values a rank of 7.
 const VALUES_PER_FACTOR_BYTE: usize = 52;
+/// What a trellis format has beside its bits for each value.
+const TRELLIS_HEADER_BYTES: usize = 40;
 
 /// How one chunk's values are written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +36,31 @@ pub enum Format {
     OneOf(Among),
     /// A few strong directions of each matrix, and what they leave in a rotating format.
     Factored(Rest),
+    /// Strong directions, units for rows and columns, and a trellis code of the rest at a rate that suits each row.
+    Trellis(Size),
+}
+
+/// Hundredths of a bit a value, with all that describes the values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Size {
+    B320 = 320,
+    B220 = 220,
+    B160 = 160,
+    B120 = 120,
+    B95 = 95,
+    B70 = 70,
+    B50 = 50,
+    B40 = 40,
+    B32 = 32,
+    B25 = 25,
+}
+
+impl Size {
+    /// Bits a value.
+    pub fn bits(self) -> f64 {
+        f64::from(self as u16) / 100.0
+    }
 }
 
 /// The [`Format`] of what factors leave.
@@ -95,7 +122,7 @@ impl Among {
 
 impl Format {
     /// Every format, in the order of their [tags](Self::tag). Tags are stored, so a new format goes last.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 31] = [
         Self::F32,
         Self::Bf16,
         Self::Int8,
@@ -117,6 +144,16 @@ impl Format {
         Self::Factored(Rest::OneOf(Among::Sixteen)),
         Self::Factored(Rest::OneOf(Among::ThirtyTwo)),
         Self::Factored(Rest::OneOf(Among::SixtyFour)),
+        Self::Trellis(Size::B320),
+        Self::Trellis(Size::B220),
+        Self::Trellis(Size::B160),
+        Self::Trellis(Size::B120),
+        Self::Trellis(Size::B95),
+        Self::Trellis(Size::B70),
+        Self::Trellis(Size::B50),
+        Self::Trellis(Size::B40),
+        Self::Trellis(Size::B32),
+        Self::Trellis(Size::B25),
     ];
 
     /// The small number that stands for it.
@@ -129,7 +166,8 @@ impl Format {
         Self::ALL.get(usize::from(tag)).copied()
     }
 
-    /// The variance that it adds to values, over their own. Formats finer than 2 bits count as adding none.
+    /// The variance that it adds to values, over their own. Formats that are no upload of a
+    /// fitted codec count as adding none.
     pub fn added_variance(self) -> f32 {
         Ladder::of(self).uploads.iter().find(|(format, _)| *format == self).map_or(0.0, |&(_, variance)| variance)
     }
@@ -141,7 +179,7 @@ impl Format {
 
     /// Whether it rotates its blocks.
     pub fn rotates(self) -> bool {
-        matches!(self.of_blocks(), Self::Rot(_) | Self::OneOf(_))
+        matches!(self.of_blocks(), Self::Rot(_) | Self::OneOf(_) | Self::Trellis(_))
     }
 
     /// The format of its blocks: itself, unless it is factored.
@@ -158,6 +196,7 @@ impl Format {
         match self {
             Self::F32 => value_count * size_of::<f32>(),
             Self::Factored(_) => self.of_blocks().bytes(value_count) + self.factor_bytes(value_count),
+            Self::Trellis(_) => TRELLIS_HEADER_BYTES + (value_count.div_ceil(BLOCK_LEN) * self.code_bits()).div_ceil(8),
             _ => {
                 SEED_BYTES + (value_count.div_ceil(BLOCK_LEN) * (8 * self.scale_bytes() + self.code_bits())).div_ceil(8)
             }
@@ -185,7 +224,7 @@ impl Format {
         match self {
             Self::F32 | Self::Bf16 => None,
             Self::Int8 => Some(4),
-            Self::Rot(_) | Self::OneOf(_) | Self::Factored(_) => Some(2),
+            Self::Rot(_) | Self::OneOf(_) | Self::Factored(_) | Self::Trellis(_) => Some(2),
         }
     }
 
@@ -196,14 +235,14 @@ impl Format {
             Self::Bf16 | Self::Int8 => 1.02,
             Self::Rot(_) => 64.0,
             Self::OneOf(_) => 128.0,
-            Self::Factored(_) => 512.0,
+            Self::Factored(_) | Self::Trellis(_) => 512.0,
         }
     }
 
     /// The size of one block's scale.
     pub(super) fn scale_bytes(self) -> usize {
         match self {
-            Self::F32 | Self::Bf16 => 0,
+            Self::F32 | Self::Bf16 | Self::Trellis(_) => 0,
             Self::Int8 | Self::Rot(_) | Self::OneOf(_) | Self::Factored(_) => 2,
         }
     }
@@ -217,6 +256,7 @@ impl Format {
             Self::Rot(bits) => bits.count() * BLOCK_LEN,
             Self::OneOf(among) => one_of::block_bits(among.count()),
             Self::Factored(_) => self.of_blocks().code_bits(),
+            Self::Trellis(size) => size as usize * BLOCK_LEN / 100,
         }
     }
 }
@@ -230,6 +270,7 @@ impl fmt::Display for Format {
             Self::Rot(bits) => f.pad(&format!("{}bit", bits.count())),
             Self::OneOf(among) => f.pad(&format!("1of{}", among.count())),
             Self::Factored(_) => f.pad(&format!("{}+", self.of_blocks())),
+            Self::Trellis(size) => f.pad(&format!("t{}", size.bits())),
         }
     }
 }

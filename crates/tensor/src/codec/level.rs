@@ -72,6 +72,20 @@ pub(crate) mod tests {
         }
     }
 
+    #[test]
+    fn every_instruction_set_gives_the_recorded_trellis_codes() {
+        // Rows of many sizes, so that every rate is used, and a strong direction.
+        let value = |at: u64| (draw(1, at) as i16 as f32 + 99.0 * (at % 333) as f32) / (1 + at / 333 % 40) as f32;
+        let (values, starts) = (Chunk::from_values((0..99_900).map(value).collect()), (0..99_900).step_by(333));
+        for level in levels() {
+            FORCED.set(Some(level));
+            let codecs = Codec::all().filter(|codec| codec.to_string().starts_with("trellis"));
+            let all = codecs.map(|codec| codec.encode(&values, &Vec::from_iter(starts.clone()), 9));
+            let facts = Vec::from_iter(all.map(|coded| (coded.hash(), coded.decode().hash(), coded.peak())));
+            assert_eq!(format!("{:.12}", Hash::of_value("golden", &facts)), "c23887910769", "with {level:?}");
+        }
+    }
+
     /// Many tiles of values, in some of which are zeros, small rows, a block of zeros, or huge or tiny blocks.
     fn uneven_gradient(peer: u64, len: u64) -> Chunk {
         let value = |index: u64| {

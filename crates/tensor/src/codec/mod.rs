@@ -22,6 +22,7 @@ mod packed;
 mod rotation;
 mod scale;
 mod total;
+mod trellis;
 
 use std::fmt;
 use std::str::FromStr;
@@ -30,7 +31,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::coded::{Coded, CodedBuffer, WrongLength};
 use self::fitted::Ladder;
-pub use self::format::{Among, Bits, Format, Rest, Stage};
+pub use self::format::{Among, Bits, Format, Rest, Size, Stage};
 use crate::Chunk;
 
 /// A run's choice of format for each [`Stage`]. In text and in serde it is its name.
@@ -52,11 +53,12 @@ pub enum Codec {
         down: Bits,
     },
     /// `fitted`, or `fitted-<finest>` as in `fitted-1of8`: each contribution takes a format that fits its link. The
-    /// update is a step in a third of a bit a value, so this is only for optimizers that run at the owners.
+    /// update is a step, mostly in a third of a bit a value, so this is only for optimizers that run at the owners.
     ///
-    /// With a [factored](Format::Factored) format its name is `factored`, and group sums are factored too.
+    /// With a [factored](Format::Factored) format its name is `factored`, and group sums are factored too. With a
+    /// [trellis](Format::Trellis) format it is `trellis`, or as in `trellis-2.2` with the finest one's bits a value.
     Fitted {
-        /// The finest format that a contribution may take: 2 bits, 1 bit, or 1 of some number.
+        /// The finest format that a contribution may take: one of a ladder's uploads.
         finest: Format,
     },
 }
@@ -65,7 +67,8 @@ pub enum Codec {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "there is no codec `{0}`: choose f32, bf16, int8, rot<up>-<down> with 1 to 4 bits each, as in rot2-4, \
-     factored or fitted, alone or with -2bit, -1of4, -1of8, -1of16, -1of32 or -1of64"
+     trellis, alone or with -3.2, -2.2, -1.6, -0.95, -0.7, -0.5, -0.4, -0.32 or -0.25, \
+     or factored or fitted, alone or with -2bit, -1of4, -1of8, -1of16, -1of32 or -1of64"
 )]
 pub struct UnknownCodec(String);
 
@@ -74,6 +77,8 @@ impl Codec {
     pub const FITTED: Self = Self::Fitted { finest: Format::Rot(Bits::One) };
     /// `factored`, whose finest upload is factors and 1 bit.
     pub const FACTORED: Self = Self::Fitted { finest: Format::Factored(Rest::Rot(Bits::One)) };
+    /// `trellis`, whose finest upload is no larger than `factored`'s.
+    pub const TRELLIS: Self = Self::Fitted { finest: Format::Trellis(Size::B120) };
 
     /// Every codec there is.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -95,15 +100,15 @@ impl Codec {
             (Self::Rot { .. }, Stage::GroupSum) => Format::Rot(Bits::Four),
             (Self::Rot { down, .. }, Stage::Update) => Format::Rot(down),
             (Self::Fitted { finest }, Stage::Contribution) => finest,
-            (Self::Fitted { finest }, Stage::GroupSum) => Ladder::of(finest).group_sum,
-            (Self::Fitted { .. }, Stage::Update) => fitted::STEP,
+            (Self::Fitted { finest }, Stage::GroupSum) => fitted::sum_and_step(finest)[0],
+            (Self::Fitted { finest }, Stage::Update) => fitted::sum_and_step(finest)[1],
         }
     }
 
     /// The formats that a contribution may take, from the finest to the coarsest.
     pub fn uploads(self) -> impl Iterator<Item = Format> + Clone {
         let finest = self.format(Stage::Contribution);
-        let table = if matches!(self, Self::Fitted { .. }) { &Ladder::of(finest).uploads[..] } else { &[] };
+        let table = if matches!(self, Self::Fitted { .. }) { Ladder::of(finest).uploads } else { &[] };
         let coarser = table.iter().map(|&(format, _)| format).skip_while(move |&format| format != finest).skip(1);
         [finest].into_iter().chain(coarser)
     }
@@ -148,6 +153,8 @@ impl fmt::Display for Codec {
             Self::Rot { up, down } => f.pad(&format!("rot{}-{}", up.count(), down.count())),
             &Self::FITTED => f.pad("fitted"),
             &Self::FACTORED => f.pad("factored"),
+            &Self::TRELLIS => f.pad("trellis"),
+            Self::Fitted { finest: Format::Trellis(size) } => f.pad(&format!("trellis-{}", size.bits())),
             Self::Fitted { finest: finest @ Format::Factored(_) } => f.pad(&format!("factored-{}", finest.of_blocks())),
             Self::Fitted { finest } => f.pad(&format!("fitted-{finest}")),
         }

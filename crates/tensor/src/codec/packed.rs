@@ -92,7 +92,7 @@ impl<'a> Packed<'a> {
     pub fn peak(&self) -> f32 {
         let scale = Scale(self.scales.iter().map(|scale| u16::from_le_bytes(*scale)).fold(0, u16::max));
         match self.format {
-            Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
+            Format::F32 | Format::Factored(_) | Format::Trellis(_) => unreachable!("no block has this format"),
             Format::Bf16 => bf16::peak(self.codes),
             Format::Int8 => int8::peak(scale),
             Format::Rot(_) | Format::OneOf(_) => self.length(scale),
@@ -150,7 +150,7 @@ impl<'a> Packed<'a> {
         let codes = || &self.codes[place(self.format, index)];
         let scale = || self.scale(index);
         match self.format {
-            Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
+            Format::F32 | Format::Factored(_) | Format::Trellis(_) => unreachable!("no block has this format"),
             Format::Bf16 => bf16::add(codes(), total),
             Format::Int8 => int8::add(scale(), codes(), total),
             Format::Rot(bits) => eden::add(simd, bits, scale(), codes(), total),
@@ -174,7 +174,7 @@ impl<'a> Packer<'a> {
         let codes = &mut self.codes[place(self.format, index)];
         let seed = block_seed(self.seed, index);
         let scale = match self.format {
-            Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
+            Format::F32 | Format::Factored(_) | Format::Trellis(_) => unreachable!("no block has this format"),
             Format::Bf16 => return bf16::encode(block, seed, codes),
             Format::Int8 => int8::encode(block, seed, codes),
             Format::Rot(_) | Format::OneOf(_) => self.write_rotated(simd, index, block, seed),

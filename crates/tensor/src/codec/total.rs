@@ -2,7 +2,7 @@
 
 use fearless_simd::{Simd, dispatch};
 
-use super::block::{BLOCK_LEN, Block};
+use super::block::{Aligned, BLOCK_LEN, Block};
 use super::factors::LowRank;
 use super::level::level;
 use super::noise::block_seed;
@@ -16,10 +16,6 @@ const TILE_BLOCKS: usize = MAX_BLOCKS;
 const LARGE_TILE_BLOCKS: usize = 256;
 /// If one of so many blocks has gains, a batch's zeros are positive in all of them. Stored steps depend on that.
 const SPAN_BLOCKS: usize = 16;
-
-/// So that no vector straddles two cache lines.
-#[repr(align(64))]
-struct Aligned<T>(T);
 
 /// One of the things that are added up.
 #[derive(Clone, Copy)]

@@ -31,7 +31,9 @@ fn largest_move(rate: f64, unit: f64, limit: f64) -> f32 {
 /// The peak of a chunk in `format` that has the largest root mean square allowed, or else the largest value.
 fn peak_limit(largest_move: f32, format: Format) -> f32 {
     let peak_over_rms = match format {
-        Format::F32 | Format::Bf16 | Format::Int8 | Format::Factored(_) => return largest_move * format.peak_slack(),
+        Format::F32 | Format::Bf16 | Format::Int8 | Format::Factored(_) | Format::Trellis(_) => {
+            return largest_move * format.peak_slack();
+        }
         Format::Rot(bits) => 12.0 + 8.0 * bits.count() as f32,
         Format::OneOf(_) => 16.0,
     };

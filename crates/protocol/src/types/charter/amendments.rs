@@ -8,7 +8,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Codec, Decay, Hash, LocalSteps};
+use swarmstep_tensor::{Codec, Decay, Format, Hash, LocalSteps, Stage};
 
 use super::{Charter, Settings, Shape};
 use crate::types::bounded;
@@ -126,7 +126,7 @@ pub enum AmendmentError {
     Curve,
     #[error("the target must be between 1 and {0} samples, which is a quarter of the rows if the run names those")]
     Target(u64),
-    #[error("a `factored` or `fitted` codec is only for a run with Muon")]
+    #[error("a `trellis`, `factored` or `fitted` codec is only for a run with Muon")]
     Codec,
     #[error("local steps need two bits or more on the way down: choose a codec such as rot1-2, rot2-4 or int8")]
     CodecUnderLocalSteps,
@@ -176,6 +176,7 @@ impl Change {
     pub fn first_version(self) -> u32 {
         use Change::*;
         match self {
+            Codec(codec) if matches!(codec.format(Stage::Contribution), Format::Trellis(_)) => 3003,
             PeakRate(_) | Curve { .. } | Target(_) | Codec(_) | ClipNorm(_) | CheckpointEvery(_) => 3000,
             Halt(_) | Version(_) => 3000,
             WarmupSteps(_) | StableSteps(_) | Shape(_) | DecaySteps(_) | FinalRate(_) => 3001,

@@ -1,6 +1,6 @@
 //! How a contribution is encoded and summed: its format, its seed, and how much less a noisy one counts.
 
-use swarmstep_tensor::{Bits, Chunk, Codec, Coded, Format, Hash, Rest, Stage};
+use swarmstep_tensor::{Bits, Chunk, Codec, Coded, Format, Hash, Rest, Size, Stage};
 
 use super::Charter;
 use crate::types::ids::Epoch;
@@ -64,6 +64,7 @@ impl Charter {
         match self.codec {
             Codec::FITTED => Some(Format::Rot(Bits::Two)),
             Codec::FACTORED => Some(Format::Factored(Rest::Rot(Bits::Two))),
+            Codec::TRELLIS => Some(Format::Trellis(Size::B220)),
             _ => None,
         }
     }

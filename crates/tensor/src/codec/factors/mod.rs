@@ -16,8 +16,8 @@
 //!
 //! An entry that is cut short, out of order or outside the chunk is ignored, with all that follow.
 
-mod products;
-mod search;
+pub(super) mod products;
+pub(super) mod search;
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -12,7 +12,7 @@ const ROWS_AT_ONCE: usize = 4;
 const STRIP: usize = 64;
 
 /// A right factor's directions. Each begins at a cache line, and in another cache set than its neighbours.
-pub(super) struct Directions {
+pub struct Directions {
     values: Scratch<f32>,
     width: usize,
     stride: usize,
@@ -53,7 +53,7 @@ macro_rules! with_rows {
 
 /// Adds each term to the matrix `total`, in order. A term is a factor for each row, and a value for each column.
 #[inline(always)]
-pub(super) fn add_outer<'a, S: Simd>(
+pub fn add_outer<'a, S: Simd>(
     simd: S,
     total: &mut [f32],
     width: usize,
@@ -133,7 +133,7 @@ pub(super) fn dots<S: Simd>(simd: S, matrix: &[f32], values: &[f32], products: &
 }
 
 #[inline(always)]
-pub(super) fn dot<S: Simd>(simd: S, first: &[f32], second: &[f32]) -> f32 {
+pub fn dot<S: Simd>(simd: S, first: &[f32], second: &[f32]) -> f32 {
     let mut product = [0.0];
     dot_rows::<1, _>(simd, first, second, &mut product);
     product[0]

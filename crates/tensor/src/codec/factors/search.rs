@@ -15,7 +15,7 @@ const ROWS_AT_ONCE: usize = 8;
 const LEAST_LEFT: f32 = 1e-10;
 
 /// A matrix with each row counted in a unit of its own, so that small rows matter as much as large ones.
-pub(super) struct Rows<'a> {
+pub struct Rows<'a> {
     /// The index, one over the unit, and the values of each row that has a unit.
     rows: Vec<(usize, f32, &'a [f32])>,
     height: usize,

@@ -117,7 +117,7 @@ fn into_lanes<S: Simd>(simd: S, blocks: &[[i16; WORDS]; MAX_BLOCKS], count: usiz
 
 /// Takes as many rows as a vector has lanes, and gives that many columns first.
 #[inline(always)]
-fn transposed<S: Simd>(simd: S, row: impl Fn(usize) -> S::i16s) -> [S::i16s; MAX_BLOCKS] {
+pub(in crate::codec) fn transposed<S: Simd>(simd: S, row: impl Fn(usize) -> S::i16s) -> [S::i16s; MAX_BLOCKS] {
     let mut held = [S::i16s::splat(simd, 0); MAX_BLOCKS];
     for (at, held) in held[..S::i16s::LEN].iter_mut().enumerate() {
         *held = row(at);

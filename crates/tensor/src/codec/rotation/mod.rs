@@ -11,7 +11,7 @@ use std::ops::{Add, Sub};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x8, u8x32, u64x4};
 
-pub(super) use self::integers::{Integers, MAX_BLOCKS};
+pub(super) use self::integers::{Integers, MAX_BLOCKS, transposed};
 use super::block::{BLOCK_LEN, BitPlane, Block, LANES, rows};
 use super::noise::draws;
 
