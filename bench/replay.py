@@ -22,6 +22,8 @@ from .churn_peer import KEEP_EVERY_EPOCHS
 from .gate import codes
 from .one_process import Trial, exact_mean, held_out_loss
 
+UPLOADS = ["2", "1", "1/4", "1/8", "1/16", "1/32", "1/64"]
+"""Those of the codec `fitted`."""
 EFFECTS = {
     "resets": "a shard's optimizer starts from zero when it has a new owner",
     "coarse-uploads": "some contributions have under 1 bit a value",
@@ -31,15 +33,14 @@ EFFECTS = {
 
 def coded(values: Tensor, code: str, is_unbiased: bool = True) -> Tensor:
     """What arrives of a tensor that is sent under a fresh rotation."""
-    rows = values if values.dim() == 2 else torch.nn.functional.pad(values, (0, -len(values) % codes.BLOCK_LEN))[None]
-    arrived = codes.reference(rows, codes.CODES[code], int(torch.randint(1 << 62, ())), is_unbiased)
-    return arrived.flatten()[: values.numel()].view_as(values)
+    seed = int(torch.randint(1 << 62, ()))
+    return codes.arrived(torch.atleast_2d(values.detach()), codes.named(code), seed, is_unbiased).view_as(values)
 
 
 def code_of(contribution: dict[str, Any]) -> str:
     """Its weight is its rows, over 1 plus the variance that its code adds."""
     variance = sum(len(rows) for _, rows in contribution["spans"]) / contribution["weight"] - 1
-    return min(codes.CODES, key=lambda name: abs(codes.CODES[name].variance - variance))
+    return min(UPLOADS, key=lambda name: abs(codes.named(name).variance - variance))
 
 
 def replay(out: Path, path: Path, without: Collection[str] = ()) -> Iterator[tuple[int, float]]:
@@ -63,7 +64,7 @@ def replay(out: Path, path: Path, without: Collection[str] = ()) -> Iterator[tup
             if "swings" in without:
                 is_stale = torch.rand(len(rows)) < run["stale_share"]
             code = "1" if "coarse-uploads" in without else code_of(contribution)
-            weight = len(rows) / (1 + codes.CODES[code].variance)
+            weight = len(rows) / (1 + codes.named(code).variance)
             exact_mean(trainer, [(before, rows[is_stale]), (newest, rows[~is_stale])])
             sums = [it + weight * coded(own.grad, code) for it, own in zip(sums, trainer.parameters(), strict=True)]
             total += weight

@@ -9,7 +9,6 @@ import torch
 from torch import Tensor
 
 from . import text
-from .check import check_kernel
 from .plan import Search, searches
 from .results import add, begin, read
 from .training import train
@@ -28,20 +27,14 @@ def missing(search: Search, losses: dict[Trial, float]) -> Iterator[Trial]:
         return
 
 
-def carry_out(plan: str, tokens: Tensor, results: Path, at_once: int) -> None:
+def carry_out(plan: str, tokens: Tensor, results: Path) -> None:
     begin(results)
     losses, began = read(results), time.monotonic()
-    lines = [missing(search, losses) for search in searches(plan)]
-    while True:
-        trials: list[Trial] = []
-        for line in lines:
-            if len(trials) < at_once and (trial := next(line, None)) and trial not in trials:
-                trials.append(trial)
-        if not trials:
-            return
-        for trial, (held_out, curve) in zip(trials, train(trials, tokens), strict=True):
+    for search in searches(plan):
+        for trial in missing(search, losses):
+            held_out, bits, curve = train(trial, tokens)
             losses[trial] = round(held_out, 4)
-            add(results, trial, losses[trial], curve)
+            add(results, trial, losses[trial], bits, curve)
             print(f"{time.monotonic() - began:4.0f} s  {held_out:.4f}  {trial}", flush=True)
 
 
@@ -51,12 +44,10 @@ def main() -> None:
     parser.add_argument("plan", type=Path)
     parser.add_argument("results", type=Path, help="a CSV file")
     parser.add_argument("--device", choices=["cpu", "cuda"], default="cpu")
-    parser.add_argument("--at-once", type=int, default=1, help="trials side by side, for a card")
     args = parser.parse_args()
     tokens = text.read(args.tokens).to(args.device)
-    print(f"the kernel and the reference differ by {check_kernel(tokens.device):.1e} of the noise", flush=True)
     torch.set_flush_denormal(True)
-    carry_out(args.plan.read_text(), tokens, args.results, args.at_once)
+    carry_out(args.plan.read_text(), tokens, args.results)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,6 @@ gradients' covariance, and is given over the gradient's own size there. Half of 
 
 import argparse
 import random
-import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,10 +14,13 @@ from torch import Tensor
 from transformers import AutoModelForCausalLM, AutoTokenizer
 from transformers.pytorch_utils import Conv1D
 
+from .codes import arrived, named
 from .text import plain
 
-NAMES = ["1bit", "2bit", "3bit", "4bit", "1of4", "1of8", "1of16", "1of32", "1of64"]
-BATCHES, ROWS, CONTEXT, CHUNK_LEN = 24, 4, 256, 1 << 18
+SIZES = {"3": "t3.2", "2": "t2.2", "1": "t1.2", "1/4": "t0.95", "1/8": "t0.7", "1/16": "t0.5", "1/32": "t0.32"}
+SIZES |= {"1/64": "t0.25"}
+"""Each rotating format, and the trellis format that is as large as it is with factors."""
+BATCHES, ROWS, CONTEXT = 24, 4, 256
 
 
 def gradients(model_name: str, layer: int, texts: Iterator[str]) -> list[Tensor]:
@@ -43,16 +45,13 @@ def evener(covariance: Tensor) -> Tensor:
     return scaled
 
 
-def noises(stack: Tensor, round_trip: Path) -> Tensor:
-    """Without and with factors, for each format."""
+def noises(stack: Tensor) -> Tensor:
+    """For each size: without factors, with them, and with the trellis."""
     seen, gradient = stack[: BATCHES // 2], stack[BATCHES // 2 :].sum(0)
     left, right = (evener(it.mT.flatten(0, 1).T @ it.mT.flatten(0, 1)) for it in (seen, seen.mT))
-    parts = []
-    for seed, rows in enumerate(gradient.tensor_split(max(1, round(gradient.numel() / CHUNK_LEN)))):
-        output = subprocess.check_output([round_trip, *map(str, (*rows.shape, seed))], input=rows.numpy().tobytes())
-        parts.append(torch.frombuffer(bytearray(output), dtype=torch.float32).view(2, -1, 2, *rows.shape)[:, :, 0])
-    errors = left.T @ (torch.cat(parts, 2) - gradient) @ right
-    return errors.square().sum((2, 3)) / (left.T @ gradient @ right).square().sum()
+    names = [name for old, trellis in SIZES.items() for name in (old, f"{old}+", trellis)]
+    errors = (left.T @ (arrived(gradient, named(name), 1) - gradient) @ right for name in names)
+    return torch.stack([it.square().sum() for it in errors]).view(-1, 3) / (left.T @ gradient @ right).square().sum()
 
 
 def main() -> None:
@@ -60,13 +59,12 @@ def main() -> None:
     parser.add_argument("model", help="its name on the model hub")
     parser.add_argument("layer", type=int)
     parser.add_argument("texts", type=Path, help="a folder with .txt files somewhere in it")
-    parser.add_argument("--round-trip", type=Path, default=Path("target/debug/examples/round_trip"))
     args = parser.parse_args()
     paths = sorted(path for path in args.texts.rglob("*.txt") if "translations" not in path.parts)
     random.Random(0).shuffle(paths)
-    found = torch.stack([noises(it, args.round_trip) for it in gradients(args.model, args.layer, map(plain, paths))])
-    for name, (without, factored) in zip(NAMES, found.log().mean(0).exp().T.tolist(), strict=True):
-        print(f"{name:6} {without:7.2f}, and with factors {factored:6.2f}")
+    found = torch.stack([noises(it) for it in gradients(args.model, args.layer, map(plain, paths))])
+    for name, (without, factored, trellis) in zip(SIZES, found.log().mean(0).exp().tolist(), strict=True):
+        print(f"{name:6} {without:7.2f}, with factors {factored:6.2f}, and in {SIZES[name]:5} {trellis:6.2f}")
 
 
 if __name__ == "__main__":

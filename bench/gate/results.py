@@ -1,4 +1,4 @@
-"""The file of results: a line of CSV for each trial, with its settings, its held-out loss and its curve."""
+"""The file of results: a line of CSV for each trial, with its settings, its held-out loss, its bits and its curve."""
 
 import csv
 from dataclasses import astuple, fields
@@ -19,9 +19,9 @@ def read(results: Path) -> dict[Trial, float]:
 
 def begin(results: Path) -> None:
     if not results.exists():
-        results.write_text(",".join([*SETTINGS, "held_out", "curve"]) + "\n")
+        results.write_text(",".join([*SETTINGS, "held_out", "bits", "curve"]) + "\n")
 
 
-def add(results: Path, trial: Trial, held_out: float, curve: list[float]) -> None:
+def add(results: Path, trial: Trial, held_out: float, bits: float, curve: list[float]) -> None:
     with results.open("a") as file:
-        print(*astuple(trial), held_out, " ".join(f"{it:.3f}" for it in curve), sep=",", file=file)
+        print(*astuple(trial), held_out, f"{bits:.3f}", " ".join(f"{it:.3f}" for it in curve), sep=",", file=file)

@@ -1,20 +1,17 @@
 """The way up: each contributor codes its own gradient, each group codes its sum, and the owners take the mean."""
 
-import os
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import torch
 from torch import Tensor
 
-from .codes import Senders, named
+from .codes import THREADS, Senders, named
 from .gradients import ByKernel, Gradients, by_pytorch
 from .model import Weights
 from .trial import Trial
 
 GROUP_SIZE = 32
-THREADS = int(os.environ.get("GATE_THREADS", "1"))
-"""How many groups a processor works on at once."""
 CLASSES = ["fibre"] * 5 + ["cable"] * 9 + ["old"] * 2 + ["dsl"] * 4
 """As in lexicon-400m. An old machine computes a tenth of what the others do."""
 
@@ -58,7 +55,7 @@ class Swarm:
 
         def send(senders: Senders, rows: Tensor, counted: Tensor) -> tuple[Tensor, Gradients]:
             loss, gradients = backward(rows, counted.flatten())
-            return loss, {key: senders.send(own, seed(*key), self.column_scales(own)) for key, own in gradients.items()}
+            return loss, {key: senders.send(own, seed(*key)) for key, own in gradients.items()}
 
         def seed(name: str, layer: int) -> Tensor:
             return seeds[name] + (layer << 16)
@@ -70,10 +67,3 @@ class Swarm:
         losses, sums = zip(*(self.pool.map(send, *batches) if THREADS > 1 else map(send, *batches)), strict=True)
         means = {name: torch.cat([mean(name, at) for at in range(len(stack))]) for name, stack in weights.items()}
         return torch.stack(losses).sum() / self.counted.sum(), means
-
-    def column_scales(self, gradients: Tensor) -> Tensor | None:
-        if not self.trial.column_scales:
-            return None
-        norms: Tensor = torch.linalg.vector_norm(gradients, dim=1, dtype=torch.float32)
-        # The root gives the least squared error.
-        return (norms / (norms.mean(1, keepdim=True) + 1e-30) + 0.01).sqrt()

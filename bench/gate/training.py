@@ -1,8 +1,5 @@
-"""Trains trials side by side. On a card each has a stream of its own, and an epoch is one CUDA graph."""
+"""Trains one trial."""
 
-from collections.abc import Callable, Iterator
-from contextlib import nullcontext
-from itertools import zip_longest
 from typing import NamedTuple
 
 import torch
@@ -21,6 +18,8 @@ HELD_OUT_BATCH = 256
 class Outcome(NamedTuple):
     held_out: float
     """Nats a token, of the last weights."""
+    bits: float
+    """What a contributor really sent for each value, on average."""
     curve: list[float]
     """The training loss in each tenth of the run."""
 
@@ -79,37 +78,22 @@ class Training:
                 self.used[name].copy_(stack)
         self.epoch += 1
 
-    def epochs(self) -> Iterator[None]:
-        """Starts one epoch at each turn."""
-        stream = torch.cuda.Stream() if self.text.is_cuda else None  # type: ignore[no-untyped-call]
-        step: Callable[[], None] = self.step
-        for epoch in range(self.trial.epochs):
-            with torch.cuda.stream(stream) if stream else nullcontext():
-                if stream and epoch == 1:
-                    self.graph = torch.cuda.CUDAGraph()
-                    with torch.cuda.graph(self.graph, stream=stream):
-                        self.step()
-                    step = self.graph.replay
-                step()
-            yield
-
     def outcome(self) -> Outcome:
         weights = {name: stack.bfloat16() for name, stack in self.weights.items()}
         last = len(self.held_out) - self.trial.context - 1
         starts = torch.linspace(0, last, min(last, HELD_OUT_TOKENS) // self.trial.context, device=self.text.device)
         batches = torch.split(self.rows_at(self.held_out, starts.long()), HELD_OUT_BATCH)
         losses = torch.cat([model.forward(weights, batch)[0].detach() for batch in batches])
-        return Outcome(float(losses.mean()), [float(tenth.mean()) for tenth in self.losses.chunk(10)])
+        values = self.trial.epochs * self.trial.contributors * sum(stack.numel() for stack in weights.values())
+        bits = 8 * sum(senders.sent_bytes for senders in self.swarm.contributors) / values
+        return Outcome(float(losses.mean()), bits, [float(tenth.mean()) for tenth in self.losses.chunk(10)])
 
     def rows_at(self, tokens: Tensor, starts: Tensor) -> Tensor:
         return tokens[starts[:, None] + torch.arange(self.trial.context + 1, device=tokens.device)].long()
 
 
-def train(trials: list[Trial], tokens: Tensor) -> list[Outcome]:
-    wait = torch.cuda.synchronize if tokens.is_cuda else torch.cpu.synchronize
-    trainings = [Training(trial, tokens) for trial in trials]
-    wait()
-    for _ in zip_longest(*(training.epochs() for training in trainings)):
-        pass
-    wait()
-    return [training.outcome() for training in trainings]
+def train(trial: Trial, tokens: Tensor) -> Outcome:
+    training = Training(trial, tokens)
+    for _ in range(trial.epochs):
+        training.step()
+    return training.outcome()

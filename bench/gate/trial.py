@@ -8,7 +8,7 @@ class Trial:
     name: str = ""
     seed: int = 0
     width: int = 256
-    """A multiple of 256, or on a processor also 64 or 128."""
+    """A multiple of 64."""
     layers: int = 2
     vocabulary: int = 2048
     context: int = 128
@@ -20,9 +20,7 @@ class Trial:
     """With 1, every gradient is of the weights before the newest."""
 
     fibre: str = "2"
-    """The code of each class's contributions: bits a value, or `1/n`. A `+` adds low-rank factors.
-
-    `exact` is no code at all, and is for all three classes or for none."""
+    """The code of each class's contributions: see `codes.named`."""
     cable: str = "2"
     slow: str = "2"
     """DSL, and the slow machines."""
@@ -31,8 +29,6 @@ class Trial:
     """The code of the mean gradient, or of the owners' step."""
     rotations: int = 0
     """How many each group's members share. With 0 the whole swarm shares one, and so do the groups' sums."""
-    column_scales: int = 0
-    """With 1, each contributor divides each column by the root of its norm, and sends that along."""
 
     optimizer: str = "adamw"
     """`adamw` at the replicas, or `muon` at the owners."""

@@ -1,6 +1,9 @@
 // GCC's vectors of sixteen values.
 
-#include "job.h"
+#define INLINE static inline __attribute__((always_inline))
+#define EACH(index, count) _Pragma("GCC unroll 16") for (int index = 0; index < count; index++)
+
+using u32 = unsigned;
 
 using Floats = float __attribute__((vector_size(64), aligned(4), may_alias));
 using Words = u32 __attribute__((vector_size(64), aligned(4), may_alias));

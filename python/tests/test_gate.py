@@ -1,4 +1,4 @@
-"""The benchmark in bench/gate codes as the product does, and its fast kernels compute what PyTorch does."""
+"""The benchmark in bench/gate codes as the product does, and its fast kernel computes what PyTorch does."""
 
 import math
 import shutil
@@ -10,8 +10,7 @@ import torch
 
 from bench.gate import gradients, model
 from bench.gate.__main__ import carry_out, missing
-from bench.gate.check import check_kernel, with_strong_directions
-from bench.gate.codes import BLOCK_LEN, CODES, FACTORED, reference
+from bench.gate.codes import Senders, named
 from bench.gate.optimizers import Optimizer
 from bench.gate.plan import searches
 from bench.gate.report import row, verdicts
@@ -26,7 +25,7 @@ OWNERS = "optimizer=muon fibre=1 cable=1/8 slow=1/32 sums=2 down=1/16 rotations=
 ONE = "name=one optimizer=muon staleness=0 fibre=exact cable=exact slow=exact sums=exact down=exact"
 
 needs_examples = pytest.mark.skipif(not (EXAMPLES / "steps").exists(), reason="needs `make build`")
-needs_compiler = pytest.mark.skipif(not shutil.which("g++"), reason="the kernels need g++")
+needs_compiler = pytest.mark.skipif(not shutil.which("g++"), reason="the kernel needs g++")
 
 
 def weights_and_rows(trial):
@@ -36,32 +35,15 @@ def weights_and_rows(trial):
 
 
 @needs_examples
-@pytest.mark.parametrize("width", [64, 512])
-def test_the_reference_decodes_to_what_the_rust_codes_do(width):
-    rows = torch.randn(32, width, generator=torch.Generator().manual_seed(0)) ** 3
-    rows[1::7], rows[2::5] = 0, rows[2::5] / 50
-    output = subprocess.check_output([EXAMPLES / "round_trip", "32", str(width), "77"], input=rows.numpy().tobytes())
-    names = ["1", "2", "3", "4", "1/4", "1/8", "1/16", "1/32", "1/64"]
-    decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(2, len(names), 2, -1, BLOCK_LEN)
-    for name, both in zip(names, decoded[0], strict=True):
-        for is_unbiased, rust in zip((True, False), both, strict=True):
-            own = reference(rows, CODES[name], 77, is_unbiased).view_as(rust)
-            # The Rust rounds each block's scale.
-            assert ((own - rust).norm(dim=1) <= 0.005 * own.norm(dim=1)).all(), (name, is_unbiased)
-
-
-@needs_examples
-@needs_compiler
-def test_the_reference_leaves_as_much_noise_as_the_rust_factors_do():
-    rows = with_strong_directions(1, 512, 512, torch.Generator().manual_seed(0))[0]
-    output = subprocess.check_output([EXAMPLES / "round_trip", "512", "512", "77"], input=rows.numpy().tobytes())
-    names = ["1+", "2+", "3+", "4+", "1/4+", "1/8+", "1/16+", "1/32+", "1/64+"]
-    decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(2, len(names), 2, 512, 512)
-    for name, code in FACTORED.items():
-        rust, own = ((it - rows).square() for it in (decoded[1, names.index(name), 0], reference(rows, code, 77)))
-        # The Rust rounds the factors' scales, which changes how the rest is rounded. So only the noise's size agrees.
-        assert float(own.sum()) == pytest.approx(float(rust.sum()), rel=0.02), name
-        assert float(own[2::5].sum()) == pytest.approx(float(rust[2::5].sum()), rel=0.04), f"small rows in {name}"
+@pytest.mark.parametrize("name", ["1", "1/4+", "t0.95"])
+def test_each_group_gets_the_weighted_sum_of_what_its_members_send_in_the_products_formats(name):
+    values = torch.randn(3, 1100, 256, generator=torch.Generator().manual_seed(0)).bfloat16()
+    code, weights = named(name), torch.tensor([1.0, 2.0, 3.0])
+    senders = Senders([code] * 3, torch.arange(3), weights, 2, values.device)
+    exact = values.float() * weights[:, None, None]
+    for found, parts in zip(senders.send(values, torch.tensor([7])), exact.split(2), strict=True):
+        assert 0.7 < (found - parts.sum(0)).square().sum() / parts.square().sum() / code.variance < 1.05
+    assert 8 * senders.sent_bytes / values.numel() == pytest.approx(1, abs=0.07)
 
 
 @needs_examples
@@ -85,11 +67,6 @@ def test_the_optimizers_step_as_the_rust_defaults_do(rule, name, settings, toler
 
 
 @needs_compiler
-def test_the_kernel_codes_as_the_reference_does():
-    assert check_kernel(torch.device("cpu")) < 1e-3
-
-
-@needs_compiler
 def test_the_kernel_gives_each_contributor_the_gradient_that_pytorch_does():
     trial = Trial().changed(f"{TINY} contributors=3")
     weights, rows = weights_and_rows(trial)
@@ -100,6 +77,7 @@ def test_the_kernel_gives_each_contributor_the_gradient_that_pytorch_does():
     assert max((found[key] - it).norm() / it.norm() for key, it in expected.items()) < 0.03
 
 
+@needs_examples
 @needs_compiler
 def test_contributors_that_agree_get_their_gradient_back_only_with_a_rotation_each():
     def error(settings):
@@ -124,12 +102,13 @@ def test_a_search_follows_a_factor_while_the_loss_falls_and_keeps_only_what_help
     ]
 
 
+@needs_examples
 @needs_compiler
 def test_both_optimizers_learn_and_no_trial_is_run_twice(tmp_path):
     short = f"{TINY} contributors=8 epochs=40"
-    plan = f"{short}\n{short} {OWNERS} blackouts=1 | ? fibre=1+ cable=1/4+ column_scales=1"
+    plan = f"{short}\n{short} {OWNERS} blackouts=1 | ? fibre=1+ cable=1/4+ slow=t0.25"
     for _ in range(2):
-        carry_out(plan, (torch.arange(20_000) % 61).short(), tmp_path / "results.csv", at_once=2)
+        carry_out(plan, (torch.arange(20_000) % 61).short(), tmp_path / "results.csv")
     assert len((tmp_path / "results.csv").read_text().splitlines()) == 4
     assert all(loss < 1 for loss in read(tmp_path / "results.csv").values())
 
