@@ -179,7 +179,7 @@ impl<'a> Trellis<'a> {
         rounded_up(of_rest + of_factors)
     }
 
-    /// The expected squared error, if it was encoded without bias and has few zeros.
+    /// The expected squared error, if it was encoded without bias.
     pub fn noise(&self) -> f64 {
         let of_block = |(written, pieces): (blocks::Written, &[order::Piece])| {
             let units = pieces.iter().map(|piece| {
@@ -189,6 +189,9 @@ impl<'a> Trellis<'a> {
             let distortion = f64::from(written.rate.distortion);
             f64::from(written.scale).powi(2) * distortion * (1.0 - distortion) * units.sum::<f64>()
         };
-        self.body.rest.iter().zip(self.order.blocks()).map(of_block).sum()
+        // Zeros take no noise. They are taken to be spread evenly.
+        let zeros = self.zeros.0.iter().map(|run| run.len()).sum::<usize>() as f64;
+        let kept = (1.0 - zeros / self.order.value_count().max(1) as f64).max(0.0);
+        kept * self.body.rest.iter().zip(self.order.blocks()).map(of_block).sum::<f64>()
     }
 }
