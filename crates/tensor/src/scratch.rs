@@ -8,7 +8,7 @@ use std::ops::{Deref, DerefMut, Range};
 use bytemuck::Pod;
 
 const CACHE_LINE_BYTES: usize = 64;
-/// What one thread keeps at most. A step of Muon on 4,096 × 1,024 values uses about three quarters of this.
+/// What one thread keeps at most. Muon on 4,096 × 1,024 values fits.
 const MOST_KEPT_BYTES: usize = 96 << 20;
 /// A sum uses one for each part.
 const MOST_KEPT_BUFFERS: usize = 256;

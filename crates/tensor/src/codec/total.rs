@@ -12,8 +12,6 @@ use crate::scratch::Scratch;
 
 /// Blocks added up at a time: few enough to stay in the fastest cache, and enough for the CPU to read each term ahead.
 const TILE_BLOCKS: usize = MAX_BLOCKS;
-/// The same for the second cache. Factors are added to so many, since each tile needs all of every right factor.
-const LARGE_TILE_BLOCKS: usize = 256;
 /// If one of so many blocks has gains, a batch's zeros are positive in all of them. Stored steps depend on that.
 const SPAN_BLOCKS: usize = 16;
 
@@ -62,9 +60,9 @@ impl<'a> Total<'a> {
     /// Gives `take` the index of the first of a few blocks, and those blocks. The last of all is padded with zeros.
     pub fn for_each_tile(mut self, mut take: impl FnMut(usize, &mut [Block])) {
         let count = self.value_count.div_ceil(BLOCK_LEN);
-        let mut tile = Scratch::new(self.tile_blocks().min(count));
-        for first_block in (0..count).step_by(self.tile_blocks()) {
-            let blocks = &mut tile[..self.tile_blocks().min(count - first_block)];
+        let mut tile = Scratch::new(TILE_BLOCKS.min(count));
+        for first_block in (0..count).step_by(TILE_BLOCKS) {
+            let blocks = &mut tile[..TILE_BLOCKS.min(count - first_block)];
             self.write(first_block, blocks);
             take(first_block, blocks);
         }
@@ -72,30 +70,24 @@ impl<'a> Total<'a> {
 
     /// All its blocks at once.
     pub fn into_blocks(mut self) -> Scratch<Block> {
-        let (mut blocks, step) = (Scratch::new(self.value_count.div_ceil(BLOCK_LEN)), self.tile_blocks());
-        for (first_block, tile) in (0..).step_by(step).zip(blocks.chunks_mut(step)) {
+        let mut blocks = Scratch::new(self.value_count.div_ceil(BLOCK_LEN));
+        for (first_block, tile) in (0..).step_by(TILE_BLOCKS).zip(blocks.chunks_mut(TILE_BLOCKS)) {
             self.write(first_block, tile);
         }
         blocks
     }
 
-    fn tile_blocks(&self) -> usize {
-        if self.low_ranks.is_empty() { TILE_BLOCKS } else { LARGE_TILE_BLOCKS }
-    }
-
     fn write(&mut self, first_block: usize, blocks: &mut [Block]) {
-        for (first_block, tile) in (first_block..).step_by(TILE_BLOCKS).zip(blocks.chunks_mut(TILE_BLOCKS)) {
-            // Adding to this changes nothing, not even the sign of a zero.
-            dispatch!(level(), _simd => tile.as_flattened_mut().fill(-0.0));
-            for batch in &mut self.batches {
-                match &mut batch.terms[..] {
-                    [Term::Packed(packed)] if batch.rotation_seed.is_some() => add_lone(packed, first_block, tile),
-                    [Term::Plain(values)] => dispatch!(level(), _simd => {
-                        let pairs = tile.as_flattened_mut().iter_mut().zip(&values[first_block * BLOCK_LEN..]);
-                        pairs.for_each(|(total, value)| *total += 0.0 + value);
-                    }),
-                    _ => batch.add(first_block, tile),
-                }
+        // Adding to this changes nothing, not even the sign of a zero.
+        dispatch!(level(), _simd => blocks.as_flattened_mut().fill(-0.0));
+        for batch in &mut self.batches {
+            match &mut batch.terms[..] {
+                [Term::Packed(packed)] if batch.rotation_seed.is_some() => add_lone(packed, first_block, blocks),
+                [Term::Plain(values)] => dispatch!(level(), _simd => {
+                    let pairs = blocks.as_flattened_mut().iter_mut().zip(&values[first_block * BLOCK_LEN..]);
+                    pairs.for_each(|(total, value)| *total += 0.0 + value);
+                }),
+                _ => batch.add(first_block, blocks),
             }
         }
         for low_rank in &mut self.low_ranks {
@@ -110,11 +102,18 @@ impl<'a> Total<'a> {
     }
 }
 
+/// Each with the index of its first block.
+#[inline(always)]
+fn spans(first_block: usize, blocks: &mut [Block]) -> impl Iterator<Item = (usize, &mut [Block])> {
+    (first_block..).step_by(SPAN_BLOCKS).zip(blocks.chunks_mut(SPAN_BLOCKS))
+}
+
 /// Adds a term that has a rotation of its own.
 fn add_lone(packed: &mut Packed, first_block: usize, blocks: &mut [Block]) {
     let integers = packed.picks().map(|picks| Integers::new(picks, first_block, blocks.len()));
-    dispatch!(level(), simd => for (first, span) in (first_block..).step_by(SPAN_BLOCKS).zip(blocks.chunks_mut(SPAN_BLOCKS)) {
-        let zero = if (first..first + span.len()).any(|index| { packed.gains }.take(index).is_some()) { 0.0 } else { -0.0 };
+    dispatch!(level(), simd => for (first, span) in spans(first_block, blocks) {
+        let has_gains = (first..first + span.len()).any(|index| { packed.gains }.take(index).is_some());
+        let zero = if has_gains { 0.0 } else { -0.0 };
         for (index, block) in (first..).zip(span) {
             let (at, scale, seed) = (index - first_block, packed.scale(index).value(), block_seed(packed.seed, index));
             let integers = integers.as_ref().filter(|integers| integers.is_exact(at, scale));
@@ -140,7 +139,7 @@ fn add_lone(packed: &mut Packed, first_block: usize, blocks: &mut [Block]) {
 
 impl Batch<'_> {
     fn add(&mut self, first_block: usize, blocks: &mut [Block]) {
-        dispatch!(level(), simd => for (first, span) in (first_block..).step_by(SPAN_BLOCKS).zip(blocks.chunks_mut(SPAN_BLOCKS)) {
+        dispatch!(level(), simd => for (first, span) in spans(first_block, blocks) {
             let Aligned(own) = &mut Aligned([[0.0; BLOCK_LEN]; SPAN_BLOCKS]);
             self.write(simd, first, &mut own[..span.len()]);
             add(own.as_flattened(), span);

@@ -1,4 +1,4 @@
-//! Blocks of "1 of n" rotated back in 16-bit integers, with the bits that `f32` gives, in a quarter of the time.
+//! Blocks of "1 of n" rotated back in 16-bit integers, with the bits that `f32` gives.
 //!
 //! Such a block is its scale times zeros and ±1, so every value on the way back is the scale times an integer, over a
 //! power of two. The integers have 15 bits and the scale has 9, so `f32` rounds nothing, and any order of additions will

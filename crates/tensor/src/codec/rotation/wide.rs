@@ -1,7 +1,7 @@
 //! The same rotation with the same bits, for a CPU whose registers hold a whole block.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{f32x16, i32x16, u8x64};
+use fearless_simd::{f32x16, i32x16};
 
 use super::{GAIN, ROUNDS, butterflies, signs};
 use crate::codec::block::{BitPlane, Block};
@@ -61,23 +61,14 @@ fn flip<S: Simd>(simd: S, held: &mut Held<S>, signs: BitPlane<S>, factor: f32) {
 
 #[inline(always)]
 fn hadamard<S: Simd>(held: &mut Held<S>) {
-    across_lanes::<_, 1>(held);
-    across_lanes::<_, 2>(held);
-    across_lanes::<_, 4>(held);
-    across_lanes::<_, 8>(held);
-    butterflies(held, 1);
+    // Five passes of sums and differences of neighbours transform 32 values, and leave them in order (Pease, 1968).
+    for _ in 0..5 {
+        for [low, high] in held.as_chunks_mut().0 {
+            let (even, odd) = low.deinterleave(*high);
+            (*low, *high) = (even + odd, even - odd);
+        }
+    }
     butterflies(held, 2);
     butterflies(held, 4);
     butterflies(held, 8);
-}
-
-/// Replaces each pair of lanes that are `DISTANCE` apart by its sum and its difference. A product with ±1 is exact, and
-/// fused with the addition it runs on units that would otherwise be idle.
-#[inline(always)]
-fn across_lanes<S: Simd, const DISTANCE: usize>(held: &mut Held<S>) {
-    let partners = u8x64::from_fn(held[0].simd, |byte| (byte ^ (4 * DISTANCE)) as u8);
-    let signs = f32x16::from_fn(held[0].simd, |lane| if lane & DISTANCE == 0 { 1.0 } else { -1.0 });
-    for values in held {
-        *values = values.mul_add(signs, values.swizzle_dyn(partners));
-    }
 }
