@@ -10,7 +10,7 @@ use tracing::{debug, warn};
 use super::optimizing::{Goal, Job};
 use super::replaying::Replay;
 use super::stepping::{Manner, Step};
-use super::{Driver, arithmetic, shelving, storage, training};
+use super::{Driver, arithmetic, shelving, storage, summing, training};
 use crate::disk::{Page, WeakPage};
 use crate::{Batch, StopError};
 
@@ -110,7 +110,7 @@ impl Driver {
             Work::Sum { indices, columns, divisor, stage, charter } => {
                 let columns =
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
-                self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage, charter });
+                self.summing.submit(summing::Task { job, columns, divisor, stage, charter });
             }
             Work::Measure { parts, less_noise } => {
                 self.shard_jobs.push(Job { id: job, parts: parts.into(), goal: Goal::Length { less_noise } })

@@ -1,23 +1,21 @@
-//! The thread that sums and steps.
+//! The thread that steps: an owner's shards, and the state.
 
 use std::io;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, Event, JobId, Weight};
+use swarmstep_protocol::{Charter, Event, JobId};
 use swarmstep_tensor::{Shard, Stage, StepOrder};
 
 use super::cores;
 use super::optimizing::{Goal, Job, Means, Pool};
 use super::replaying::Replay;
 use super::stepping::{self, Step};
-use super::worker::{Reports, Worker, measured, timed};
-use crate::counters::Labour;
-use crate::disk::{Page, Shelf};
+use super::worker::{Reports, Worker, timed};
+use crate::disk::Shelf;
 use crate::{Counters, StopError};
 
 pub(super) enum Task {
     Replay(JobId, Replay),
-    Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage, charter: Arc<Charter> },
     Shards(Vec<Job>),
     Step(JobId, Step, Arc<Charter>),
 }
@@ -25,10 +23,6 @@ pub(super) enum Task {
 impl Task {
     fn summary(&self, shards: &[Shard]) -> String {
         match self {
-            Self::Sum { columns, .. } => {
-                let parts: usize = columns.iter().map(|(_, parts)| parts.len()).sum();
-                format!("summing {parts} parts of {} chunks", columns.len())
-            }
             Self::Shards(jobs) => {
                 let parts: usize = jobs.iter().flat_map(|job| &job.parts.columns).map(Vec::len).sum();
                 let cost: u64 = jobs.iter().map(|job| shards[job.parts.shard as usize].cost()).sum();
@@ -42,14 +36,6 @@ impl Task {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-enum SumError {
-    #[error("there are none, or their lengths differ")]
-    Uneven,
-    #[error("one cannot be read back from the disk: {0}")]
-    Read(#[from] io::Error),
-}
-
 pub(super) fn spawn(
     charter: Arc<Charter>,
     shelf: Arc<Shelf>,
@@ -57,30 +43,10 @@ pub(super) fn spawn(
     reports: &Reports,
 ) -> io::Result<Worker<Task>> {
     let shards = charter.shards();
-    let pool = charter.model.steps_at_owners().then(|| Pool::start(&charter.model)).transpose()?;
+    let pool = charter.model.steps_at_owners().then(|| Pool::start(&charter.model, "optimizer")).transpose()?;
     let means = Means::default();
     Worker::spawn("arithmetic", reports, move |task: Task, reports| {
         timed(task.summary(&shards), || match task {
-            Task::Sum { job, columns, divisor, stage, charter } => {
-                // Each column's parts are let go as soon as they are summed.
-                let sum = |(index, pages): (u32, Vec<Page>)| {
-                    let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
-                    let even = parts
-                        .first()
-                        .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
-                    let sum = || measured(charter.sum(index, &parts, divisor, stage));
-                    even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
-                };
-                let sums = match &pool {
-                    Some(pool) => pool.map(columns, sum),
-                    None => cores::map(&charter.model, columns, |_, column| sum(column)),
-                };
-                match sums.into_iter().collect::<Result<_, _>>() {
-                    // Their senders will not send them again, so only a peer that goes gets its chunks to another owner.
-                    Err(SumError::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
-                    sums => reports.finish_with(job, "sum a chunk's parts", sums),
-                }
-            }
             Task::Shards(jobs) => {
                 let shard = |job: &Job| &shards[job.parts.shard as usize];
                 let work = |job| work_on_shard(&charter, shard(&job), job, (&counters, &means), reports);

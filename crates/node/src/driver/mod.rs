@@ -9,6 +9,7 @@ mod seal_search;
 mod shelving;
 mod stepping;
 mod storage;
+mod summing;
 #[cfg(test)]
 mod tests;
 mod training;
@@ -74,6 +75,7 @@ pub(crate) struct Driver {
     questions: watch::Receiver<u64>,
     reports: mpsc::UnboundedReceiver<Result<Event, StopError>>,
     training: Option<Worker<training::Task>>,
+    summing: Worker<summing::Task>,
     arithmetic: Worker<arithmetic::Task>,
     /// Those that the protocol asks for together are handed over together.
     shard_jobs: Vec<optimizing::Job>,
@@ -193,6 +195,7 @@ impl Driver {
             board,
             reports,
             training: training.map_err(StartError::Threads)?,
+            summing: summing::spawn(&charter.model, counters.clone(), &outlet).map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
                 .map_err(StartError::Threads)?,
             shard_jobs: Vec::new(),

@@ -83,13 +83,13 @@ impl From<ShardParts> for Parts {
     }
 }
 
-/// The threads that work on an owner's sums and shards. They last, and so does their working memory.
+/// Threads for an owner's sums, or for its shards. They last, and so does their working memory.
 pub(super) struct Pool(ThreadPool);
 
 impl Pool {
-    pub(super) fn start(model: &Model) -> io::Result<Self> {
+    pub(super) fn start(model: &Model, name: &'static str) -> io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(cores::threads_here(model));
-        builder.thread_name(|_| "optimizer".into()).build().map(Self).map_err(io::Error::other)
+        builder.thread_name(|_| name.into()).build().map(Self).map_err(io::Error::other)
     }
 
     /// What `work` makes of each item, in order.
