@@ -276,7 +276,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 615](hole-615-upnp-false-turns-it-on.md) | `SWARMSTEP_UPNP=false` turns port forwarding on | fixed |
 | [HOLE 617](hole-617-offline-recovery-forgets-revocations.md) | after a recovery with the key offline, a revoked volunteer gets in | fixed |
 | [HOLE 741](hole-741-refused-invite-lets-the-revoked-in.md) | after a refused `invite NAME`, a list lets a revoked volunteer back in | fixed |
-| [HOLE 1200](hole-1200-replaced-script-runs-again.md) | a script that was replaced can run again | **open** |
+| [HOLE 1200](hole-1200-replaced-script-runs-again.md) | a script that was replaced can run again | fixed |
 
 ## Hangs and crashes
 
@@ -385,7 +385,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 740](hang-740-cut-answer-wastes-a-signature.md) | a terminal cuts `sign`'s answer short, and the signature is wasted | fixed |
 | [HANG 743](hang-743-newest-export-with-one-dialable-voter.md) | `export --newest` fails in a quick run with one dialable voter | fixed |
 | [HANG 1046](hang-1046-source-serves-a-page.md) | `init` signed a source that serves a web page | fixed |
-| [HANG 1201](hang-1201-batch-size-costs-the-quorum.md) | `amend --batch-size` against a signed script costs the quorum | **open** |
+| [HANG 1201](hang-1201-batch-size-costs-the-quorum.md) | `amend --batch-size` against a signed script costs the quorum | fixed |
 
 ## Other broken promises
 

@@ -1,6 +1,6 @@
 # HANG 1201: `amend --batch-size` against a signed script costs the quorum
 
-**Open.** **No test reproduces it.**
+**Fixed.**
 
 ## How it showed
 
@@ -9,4 +9,9 @@ It worked once two volunteers ran `swarmstep join`. A new script that fails for 
 
 ## Cause
 
-`train` stays in the run without training only if its script has the old loop. It should do so for any failure that only the organiser can mend.
+`train` stayed in the run without training only if its script had the old loop.
+
+## Fix
+
+It stays after a `LossError` too, and after any failure of a script that replaced the one that it was running. It tries again when the script, `batch_size` or `loss_tolerance` is amended.
+Any other failure still ends it, with its traceback. Both cases are in `python/tests/test_replaced_jobs.py`.

@@ -1,6 +1,6 @@
 # HOLE 1200: a script that was replaced can run again
 
-**Open.** **No test reproduces it.**
+**Fixed.**
 
 ## How it showed
 
@@ -14,5 +14,9 @@ No batch was trained: it stopped the old job once it was in step. But withdrawn 
 
 ## Cause
 
-Not traced. A start that never gets in step may overwrite the folder's record of the job in force. Consent is also kept for every script that the folder has ever agreed to, so nothing is asked.
-For the same reason a volunteer with no terminal goes on unasked when the organiser amends back to an earlier script. And of two `--allow-script` flags only the last counts.
+With no peer to ask, `train` worked out the job in force from the folder's last epoch. That file is there only after a peer has left in good order, so after a kill too the epoch was taken for 0.
+
+## Fix
+
+It goes by the high-water mark, which is always there. `--allow-script` may be repeated. Consent to an earlier script still holds, since only the organiser can bring that one back.
+The test is `test_a_volunteer_that_was_killed_and_finds_nobody_does_not_go_back_to_the_replaced_script`.

@@ -29,6 +29,17 @@ import swarmstep
 def train(invitation, **settings):
     raise RuntimeError("as swarmstep.Optimizer(model).step() does")
 """
+IN_FOURS = """\
+import time, torch, swarmstep
+
+def train(invitation, **settings):
+    model = torch.nn.ParameterDict({"weights": torch.zeros(4)})
+    loss = lambda model, batch: ((batch @ model["weights"] - 1).square().mean(), len(batch))
+    with swarmstep.Optimizer(model, invitation, **settings) as optimizer:
+        for _ in optimizer.minimize(loss, torch.randn(64, 4), 4):
+            print("at work", flush=True)
+            time.sleep(0.05)
+"""
 
 
 def digest(script: str) -> str:
@@ -41,10 +52,10 @@ def hears(process: subprocess.Popen, words: str) -> None:
 
 
 class Run:
-    def __init__(self, office, folder, script: str) -> None:
+    def __init__(self, office, folder, script: str, **keys) -> None:
         self.office, self.folder = office, folder
         (folder / "loop.py").write_text(script)
-        office.init(4, '[job]\nscript = "loop.py"\n')
+        office.init(4, '[job]\nscript = "loop.py"\n', **keys)
         (folder / "loop.py").write_text(SECOND)
         self.first = office.spawn(COMMAND, "join", f"--dir={office.first_folder}", *ON_LOOPBACK)
         self.address = wait_until(lambda: address_of(office.first_folder))
@@ -52,10 +63,10 @@ class Run:
     def amend(self, *words) -> str:
         return command("amend", "--dir", self.office.dir, "--peer", self.address, "--yes", *words)
 
-    def volunteer(self, name: str, script: str, address: str | None = None, stdin=subprocess.DEVNULL):
+    def volunteer(self, name: str, script: str, *more: str, address: str | None = None, stdin=subprocess.DEVNULL):
         invitation = self.office.invite(name, address or self.address)
         words = [invitation, f"--allow-script={digest(script)}", "--max-monthly=none", f"--dir={self.folder / name}"]
-        return self.office.spawn(COMMAND, "train", *words, *ON_LOOPBACK, stderr=subprocess.STDOUT, stdin=stdin)
+        return self.office.spawn(COMMAND, "train", *words, *more, *ON_LOOPBACK, stderr=subprocess.STDOUT, stdin=stdin)
 
 
 def address_of(folder) -> str | None:
@@ -110,7 +121,7 @@ def test_a_newcomer_gets_the_new_script_from_a_peer_that_came_later_and_must_agr
     helper = office.spawn(COMMAND, "join", *words)
     log = tmp_path / "helper/handovers.log"
     wait_until(lambda: log.exists() and SECOND.encode() in log.read_bytes())
-    ada = run.volunteer("ada", SECOND, address_of(tmp_path / "helper"))
+    ada = run.volunteer("ada", SECOND, address=address_of(tmp_path / "helper"))
     hears(ada, "two is at work")
     (tmp_path / "loop.py").write_text(FIRST)
     assert "as first signed" in run.amend("--script", tmp_path / "loop.py")
@@ -128,6 +139,40 @@ def test_a_volunteer_whose_script_has_the_old_loop_stays_until_that_is_replaced(
     os.write(keyboard, b"y\n")
     hears(ada, "two is at work")
     assert "NEEDS A NEW SCRIPT" not in run.amend()
+
+
+def test_a_volunteer_that_was_killed_and_finds_nobody_does_not_go_back_to_the_replaced_script(office, tmp_path):
+    run = Run(office, tmp_path, FIRST)
+    ada = run.volunteer("ada", FIRST, f"--allow-script={digest(SECOND)}")
+    hears(ada, "one is at work")
+    run.amend("--script", tmp_path / "loop.py")
+    hears(ada, "two is at work")
+    for process in ada, run.first:
+        process.kill()
+        process.wait()
+    again = office.spawn(COMMAND, "train", f"--dir={tmp_path}/ada", *ON_LOOPBACK, stderr=subprocess.STDOUT)
+    assert digest(SECOND) in next(line for line in again.stdout if "SHA-256" in line)
+
+
+def test_a_volunteer_whose_new_script_fails_stays_until_that_is_replaced(office, tmp_path):
+    broken = "def train(invitation, **settings):\n    raise KeyError('a slip')\n"
+    run = Run(office, tmp_path, FIRST)
+    ada = run.volunteer("ada", FIRST, f"--allow-script={digest(broken)}")
+    hears(ada, "one is at work")
+    for script, words in (broken, "stays in the run without training"), (FIRST, "one is at work"):
+        (tmp_path / "loop.py").write_text(script)
+        run.amend("--script", tmp_path / "loop.py")
+        hears(ada, words)
+
+
+def test_a_volunteer_whose_script_has_another_batch_size_stays_until_any_will_do(office, tmp_path):
+    run = Run(office, tmp_path, IN_FOURS, rows=64)
+    ada = run.volunteer("ada", IN_FOURS)
+    hears(ada, "at work")
+    run.amend("--batch-size", "16")
+    hears(ada, "stays in the run without training")
+    run.amend("--any-batch-size")
+    hears(ada, "at work")
 
 
 def test_what_could_not_be_run_is_not_signed(office, tmp_path):

@@ -68,20 +68,20 @@ def describe(preview: Preview, job: Job) -> None:
     say(f"  Its files go in {preview.folder}.")
 
 
-def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, cap: int | None) -> int:
+def obtain(preview: Preview, job: Job, yes: bool, allowed_scripts: list[str], cap: int | None) -> int:
     """Raises unless the volunteer agrees, or has before. Gives the monthly cap in bytes, which is 0 for none."""
     agreed_cap = _agreed_cap(preview)
     if cap is None:
         cap = agreed_cap if preview.max_monthly_bytes is None else preview.max_monthly_bytes
-    if not is_given(preview, job, yes, allowed_script):
+    if not is_given(preview, job, yes, allowed_scripts):
         _ask_to_join(job, has_cap=cap is not None)
     return _ask_for_cap() if cap is None else cap
 
 
-def is_given(preview: Preview, job: Job, yes: bool, allowed_script: str | None) -> bool:
+def is_given(preview: Preview, job: Job, yes: bool, allowed_scripts: list[str]) -> bool:
     """Other sources for a model's shards need no new consent, since the shards' hashes stay."""
     if isinstance(job, Script):
-        return allowed_script == job.digest or preview.job_name in _agreed_jobs(preview)
+        return job.digest in allowed_scripts or preview.job_name in _agreed_jobs(preview)
     return yes or has_joined(preview)
 
 

@@ -22,11 +22,17 @@ def meanwhile(invitation: str | None, **settings: Any) -> Iterator[None]:
         node.close(False)
 
 
-def until_replaced(invitation: str | None, **settings: Any) -> None:
-    """The same until the run is over, or `JobChangedError`."""
+def until_amended(invitation: str | None, **settings: Any) -> bool:
+    """The same until the run allows other losses (true), is over (false), or raises `JobChangedError`."""
     with Peer(invitation, **settings) as peer:
         peer._node.set_resting(True)
-        while not peer.ended:
+        terms = _terms(peer)
+        while not peer.ended and _terms(peer) == terms:
             time.sleep(_POLL_S)
             peer.skip()
             peer.stay()
+        return not peer.ended
+
+
+def _terms(peer: Peer) -> tuple[int | None, float | None]:
+    return peer._last_turn.batch_size, peer._last_turn.loss_tolerance

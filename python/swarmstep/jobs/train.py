@@ -15,7 +15,7 @@ from importlib.util import module_from_spec, spec_from_file_location
 from pathlib import Path
 
 from .. import _core
-from ..errors import JobChangedError, JobError, MonthlyCapError
+from ..errors import JobChangedError, JobError, LossError, MonthlyCapError
 from . import cache, consent, description, extras, options, pauses, standby, synced
 from .consent import Preview
 from .description import LanguageModel, Script
@@ -35,7 +35,8 @@ def make_parser() -> argparse.ArgumentParser:
     add("invitation", nargs="?", help="or a file that holds it [default: $SWARMSTEP_INVITATION, or the folder's]")
     add("--dir", help="the peer's folder [default: one for the run, among your application data]")
     add("--yes", action="store_true", help="agree without being asked, unless the job is the organiser's own script")
-    add("--allow-script", metavar="SHA256", help="agree to run the organiser's script, if it has this hash")
+    agrees = "agree to run the organiser's script, if it has this hash; may be repeated"
+    add("--allow-script", action="append", default=[], metavar="SHA256", help=agrees)
     add_limits(parser)
     add = parser.add_argument_group("for a language model").add_argument
     add("--hours", type=pauses.hours, metavar="FROM-TO", help="compute only then, such as 22-7, in local time")
@@ -87,7 +88,7 @@ def main(words: list[str]) -> None:
         except ValueError as error:
             parser.error(f"--listen or --peer: {error}")
         try:
-            _take_part(Preview(**json.loads(preview)), copy.copy(given))
+            _take_part(Preview(**json.loads(preview)), copy.copy(given), is_replaced=job_name is not None)
             return
         except JobChangedError as changed:
             job_name = changed.job_name
@@ -97,7 +98,7 @@ def main(words: list[str]) -> None:
         _forget_job()
 
 
-def _take_part(preview: Preview, given: argparse.Namespace) -> None:
+def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool) -> None:
     if preview.is_closed:
         say(f'The run "{preview.name}" is over, and needs this peer no longer. Thank you.')
         return
@@ -133,7 +134,7 @@ def _take_part(preview: Preview, given: argparse.Namespace) -> None:
     given.cache = _CACHE_BYTES if cache_bytes is None else cache_bytes
     caps = {"max_monthly_bytes": cap, "max_upload_bytes_per_s": given.max_upload, "history_bytes": given.history}
     os.environ[_HELD_JOB] = preview.job_name
-    train = _script(preview, job) if isinstance(job, Script) else _language_model(preview, job, given)
+    train = _script(preview, job, is_replaced) if isinstance(job, Script) else _language_model(preview, job, given)
     while True:
         try:
             train(given.invitation, **settings, **caps)
@@ -170,22 +171,26 @@ def _forget_job() -> None:
     gc.collect()
 
 
-def _script(preview: Preview, script: Script) -> Callable[..., None]:
-    if not preview.has_old_loop:
-        return _load(script, Path(preview.folder))
+def _script(preview: Preview, script: Script, is_replaced: bool) -> Callable[..., None]:
+    """A failure that an amendment has caused strikes all volunteers at once, and to mend it takes their votes."""
 
     def train(invitation: str | None, **settings: object) -> None:
-        try:
-            _load(script, Path(preview.folder))(invitation, **settings)
-            return
-        except (JobChangedError, MonthlyCapError):
-            raise
-        except Exception as error:
-            say(f"The script has failed: {first_line(error)}")
-        say("It seems to have the old loop, so the organiser must replace it, with `swarmstep amend --script`.")
-        say("Until then this peer stays in the run without training.")
-        _forget_job()
-        standby.until_replaced(invitation, **settings)
+        while True:
+            try:
+                _load(script, Path(preview.folder))(invitation, **settings)
+                return
+            except (JobChangedError, MonthlyCapError):
+                raise
+            except Exception as error:
+                if not (preview.has_old_loop or is_replaced or isinstance(error, LossError)):
+                    raise
+                say(f"The script has failed: {first_line(error)}")
+            if preview.has_old_loop:
+                say("It seems to have the old loop, so the organiser must replace it, with `swarmstep amend --script`.")
+            say("Until the organiser mends that, this peer stays in the run without training.")
+            _forget_job()
+            if not standby.until_amended(invitation, **settings):
+                return
 
     return train
 

@@ -49,6 +49,11 @@ impl Mark {
     }
 }
 
+/// The mark of the peer in this folder, which may be running.
+pub(crate) fn mark_of(folder: &Path) -> Option<Epoch> {
+    Mark::of(folder).read().ok()
+}
+
 /// Always of one length, so that it can be overwritten.
 fn encode(epoch: Epoch) -> Vec<u8> {
     file::checksummed(&epoch.0.to_le_bytes())

@@ -75,6 +75,7 @@ pub(crate) use jotting::Jotting;
 pub(crate) use lock::Lock;
 pub use lock::is_idle;
 pub use mark::MARK_FILES;
+pub(crate) use mark::mark_of;
 pub(crate) use norms::norms;
 pub use old_folder::{OldFolderError, OldState, read_old_folder};
 pub use organisers::{FIRST_PEER_FOLDER, KEY_FILE, known_addresses, known_revocations, prepare_peer};

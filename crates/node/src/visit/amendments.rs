@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Amendments, Anchor, AnchorBody, Charter, Course, Epoch, PeerKey, Proof, Seal, Settings};
+use swarmstep_protocol::{Amendments, Anchor, AnchorBody, Charter, Course, PeerKey, Proof, Seal, Settings};
 
 use super::{FetchError, Visit};
 use crate::Ed25519Verifier;
@@ -64,7 +64,7 @@ impl Visit {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);
         let epoch =
             self.until(|visitor| Some(visitor.run_epoch()).filter(|it| it.is_some() || clock.now() > deadline))?;
-        let last_here = crate::disk::last_epoch::read(&self.folder).map(Epoch);
+        let last_here = crate::disk::mark_of(&self.folder);
         let (known, next) = (self.amendments()?, epoch.max(last_here).unwrap_or_default().next());
         let list = known.newest.list();
         let at = |epoch| Settings::under(self.charter.charter(), list, |at| (list[at].from <= epoch).then_some(0));
