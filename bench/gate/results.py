@@ -12,7 +12,7 @@ SETTINGS = [field.name for field in fields(Trial)]
 def read(results: Path) -> dict[Trial, float]:
     with results.open() as file:
         return {
-            Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS)): float(line["held_out"])
+            Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS if name in line)): float(line["held_out"])
             for line in csv.DictReader(file)
         }
 

@@ -16,32 +16,37 @@ CLASSES = ["fibre"] * 5 + ["cable"] * 9 + ["old"] * 2 + ["dsl"] * 4
 """As in lexicon-400m. An old machine computes a tenth of what the others do."""
 
 
-def contributors(trial: Trial, classes: list[str], batch: int, device: torch.device) -> list[Senders]:
+def drawn(trial: Trial, generator: torch.Generator) -> tuple[list[str], Tensor]:
+    """Each contributor's code, and for each token of each of an epoch's rows, 1 if its contributor gets as far."""
+    order = torch.randperm(trial.contributors, generator=generator).tolist()
+    if mixed := trial.mixed():
+        codes, tokens = zip(*(mixed[place] for place in order), strict=True)
+        counted = torch.arange(trial.rows_each * trial.context) < torch.tensor(tokens)[:, None]
+        return list(codes), counted.view(-1, trial.context).float()
+    classes = [CLASSES[place % len(CLASSES)] for place in order]
+    lengths = torch.tensor([round(trial.context / 10) if kind == "old" else trial.context for kind in classes])
+    counted = torch.arange(trial.context) < lengths.repeat_interleave(trial.rows_each)[:, None]
+    return [{"fibre": trial.fibre, "cable": trial.cable}.get(kind, trial.slow) for kind in classes], counted.float()
+
+
+def contributors(trial: Trial, names: list[str], tokens: Tensor, batch: int, device: torch.device) -> list[Senders]:
     """The senders, `batch` at a time. Their weights make the sum of all a mean over tokens."""
-    fast = {"fibre": trial.fibre, "cable": trial.cable}
-    codes = [named(fast.get(kind, trial.slow)) for kind in classes]
+    codes = [named(name) for name in names]
     trust = torch.tensor([1 / (1 + code.variance) for code in codes])
-    weights = trust / (trust * row_lengths(trial, classes) * trial.rows_each).sum()
-    peers = torch.arange(len(classes))
+    weights = trust / (trust * tokens).sum()
+    peers = torch.arange(len(codes))
     rotations = peers // GROUP_SIZE * GROUP_SIZE + peers % trial.rotations if trial.rotations else 0 * peers
-    spans = (slice(first, first + batch) for first in range(0, len(classes), batch))
+    spans = (slice(first, first + batch) for first in range(0, len(codes), batch))
     return [Senders(codes[span], rotations[span], weights[span], GROUP_SIZE, device) for span in spans]
-
-
-def row_lengths(trial: Trial, classes: list[str]) -> Tensor:
-    return torch.tensor([round(trial.context / 10) if kind == "old" else trial.context for kind in classes])
 
 
 class Swarm:
     def __init__(self, trial: Trial, weights: Weights, generator: torch.Generator) -> None:
         self.trial, device = trial, weights["head"].device
-        order = torch.randperm(trial.contributors, generator=generator).tolist()
-        classes = [CLASSES[place % len(CLASSES)] for place in order]
-        lengths = row_lengths(trial, classes).repeat_interleave(trial.rows_each)
-        self.counted = (torch.arange(trial.context) < lengths[:, None]).float().to(device)
-        """For each token of each of an epoch's rows, 1 if its contributor gets as far."""
+        codes, counted = drawn(trial, generator)
+        self.counted, tokens = counted.to(device), counted.view(len(codes), -1).sum(1)
         self.batch = trial.contributors if device.type == "cuda" else GROUP_SIZE
-        self.contributors = contributors(trial, classes, self.batch, device)
+        self.contributors = contributors(trial, codes, tokens, self.batch, device)
 
         groups = -(-trial.contributors // GROUP_SIZE)
         rotations = groups * GROUP_SIZE + torch.arange(groups) * bool(trial.rotations)

@@ -28,7 +28,8 @@ class Training:
     """A seed fixes the first weights, the rows and the contributors' classes, whatever the recipe."""
 
     def __init__(self, trial: Trial, tokens: Tensor) -> None:
-        self.trial, device = trial, tokens.device
+        self.trial = trial = trial.with_room_for_mix()
+        device = tokens.device
         if int(tokens.max()) >= trial.vocabulary or trial.vocabulary % 32 or trial.context % 32 or trial.width % 64:
             raise ValueError("vocabulary and context must be multiples of 32, the width of 64, and every token known")
         self.held_out, self.text = tokens.tensor_split([int(len(tokens) * HELD_OUT_SHARE)])

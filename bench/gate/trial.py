@@ -1,5 +1,6 @@
 """A trial's settings. Those of the gate are in gate.plan."""
 
+import re
 from dataclasses import dataclass, fields, replace
 
 
@@ -24,6 +25,10 @@ class Trial:
     cable: str = "2"
     slow: str = "2"
     """DSL, and the slow machines."""
+    mix: str = ""
+    """Contributors in place of those classes, as in `12x1+@358;2x1/64+@40`: how many, their code, and each one's tokens.
+
+    `contributors` and `rows_each` then only say which trials of one process it is held to."""
     sums: str = "4"
     down: str = "4"
     """The code of the mean gradient, or of the owners' step."""
@@ -54,6 +59,16 @@ class Trial:
     """The chance that a matrix's owner loses its state in an epoch."""
     blackouts: int = 0
     """How often all owners do."""
+
+    def mixed(self) -> list[tuple[str, int]]:
+        """The code and the tokens of each contributor in the mix."""
+        kinds = (re.split("[x@]", kind) for kind in self.mix.split(";") if kind)
+        return [(code, int(tokens)) for count, code, tokens in kinds for _ in range(int(count))]
+
+    def with_room_for_mix(self) -> "Trial":
+        if not (mixed := self.mixed()):
+            return self
+        return replace(self, contributors=len(mixed), rows_each=-(-max(it for _, it in mixed) // self.context))
 
     def changed(self, settings: str) -> "Trial":
         """With `settings` such as `seed=1 rate*1.5`."""
