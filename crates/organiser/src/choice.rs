@@ -8,6 +8,7 @@ use swarmstep_protocol::{Charter, Samples, Staleness};
 use swarmstep_tensor::{Bits, Codec, LocalSteps, Model};
 
 use crate::recipe::DEFAULT_CHECKPOINT_EVERY;
+use crate::worth::MUON_CODECS;
 use crate::{Estimate, Volunteers};
 
 /// From the exact to the coarsest that kept every run's loss within 2% of it (journal/codec-quality.md).
@@ -37,12 +38,15 @@ const HIGH_COMPUTING_SHARE: f64 = 0.9;
 /// A swarm may be this many times as fast as its estimate.
 const PACE_SLACK: f64 = 1.25;
 /// With fewer checkpoints a run would be saved too seldom, and its updates would be most of what is written anyway.
-const MAX_CHECKPOINT_EVERY: u64 = 100;
+pub(crate) const MAX_CHECKPOINT_EVERY: u64 = 100;
 
 /// The codecs that are known to train this model well, from the exact to the coarsest.
 pub fn codecs_to_consider(model: &Model) -> Vec<Codec> {
-    let coarsest = if model.local_steps().is_some() { FOR_LOCAL_STEPS } else { Codec::FACTORED };
-    LADDER.into_iter().chain(model.steps_at_owners().then_some(coarsest)).collect()
+    match model.local_steps() {
+        Some(_) => LADDER.into_iter().chain([FOR_LOCAL_STEPS]).collect(),
+        None if model.steps_at_owners() => MUON_CODECS.map(|(codec, _)| codec).into(),
+        None => LADDER.into(),
+    }
 }
 
 /// The most exact codec that gives short epochs, or else the coarsest that is known to train well. Where owners step,
@@ -110,6 +114,6 @@ pub fn local_steps_for(charter: &Charter, volunteers: &Volunteers) -> Option<Cha
     runs.clone().find(is_enough).or(runs.next_back())
 }
 
-fn spares_disks(estimate: &Estimate, checkpoint_every: u64) -> bool {
+pub(crate) fn spares_disks(estimate: &Estimate, checkpoint_every: u64) -> bool {
     estimate.daily_writes(checkpoint_every) as f64 * PACE_SLACK <= MAX_DAILY_WRITES as f64
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::Charter;
+use swarmstep_protocol::{Charter, Samples, Staleness};
 use swarmstep_tensor::{Codec, Inner, Model, Optimizer, Shard, Stage, Tensor};
 
 const MBIT: f64 = 1e6 / 8.0;
@@ -53,10 +53,14 @@ pub struct Volunteers {
 impl Volunteers {
     /// At the pace that both their links and their machines allow.
     pub fn estimate(&self, charter: &Charter) -> Estimate {
-        let links = Estimate::of(&charter.model, charter.codec);
-        let computing_s = self.samples_per_s.map_or(0.0, |speed| charter.target.0 as f64 / speed);
+        self.pace(Estimate::of(&charter.model, charter.codec), charter.target, charter.staleness)
+    }
+
+    /// The same, from what their `links` allow.
+    pub(crate) fn pace(&self, links: Estimate, target: Samples, staleness: Staleness) -> Estimate {
+        let computing_s = self.samples_per_s.map_or(0.0, |speed| target.0 as f64 / speed);
         let computing = Duration::from_secs_f64(computing_s.min(MONTH.as_secs_f64()));
-        let epoch = if charter.staleness.epochs() == 0 { links.epoch + computing } else { links.epoch.max(computing) };
+        let epoch = if staleness.epochs() == 0 { links.epoch + computing } else { links.epoch.max(computing) };
         Estimate { epoch, ..links }
     }
 

@@ -9,6 +9,7 @@ mod init;
 pub mod office;
 mod recipe;
 mod replaced_job;
+mod worth;
 
 pub use choice::{
     ADAMW_FINE_TUNING_RATE, MAX_DAILY_WRITES, MOST_LOCAL_TRAINERS, checkpoint_interval, checkpoint_interval_of,
@@ -19,3 +20,4 @@ pub use export::{Destination, ExportError, Occupant};
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, JobChecker, JobPreparer, Recipe, RecipeError, prepare_jobs_with};
 pub use replaced_job::{Job, PartChecker, ReplaceError, check_job_parts_with};
+pub use worth::{Way, choose};

@@ -1,7 +1,10 @@
 //! The codec that a run gets if it names none, and what its organiser is told to expect.
 
-use swarmstep_organiser::{Estimate, MAX_DAILY_WRITES, checkpoint_interval, codec_for, recommends_owners, with_owners};
-use swarmstep_tensor::{Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+use swarmstep_organiser::{
+    Estimate, MAX_DAILY_WRITES, Volunteers, checkpoint_interval, choose, codec_for, recommends_owners, with_owners,
+};
+use swarmstep_protocol::{Samples, Staleness};
+use swarmstep_tensor::{Codec, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
 fn model(parameters: u64) -> Model {
     let group = ParameterGroup::new(Optimizer::AdamW(Moments::default()));
@@ -35,4 +38,37 @@ fn a_run_that_steps_at_its_owners_spares_its_holders_disks_at_any_size() {
         assert!(estimate.daily_writes(checkpoint_interval(&estimate)) <= MAX_DAILY_WRITES, "{parameters}");
         assert_eq!(recommends_owners(&model(parameters)), parameters > 80_000_000, "{parameters}");
     }
+}
+
+/// The codec and staleness for an epoch of 1,000 samples that takes so long to compute.
+fn chosen(
+    model: &Model,
+    computing_s: f64,
+    monthly_gb: Option<u64>,
+    named: (Option<Codec>, Option<Staleness>),
+) -> String {
+    let (samples_per_s, monthly_bytes) = (Some(1000.0 / computing_s), monthly_gb.map(|gb| gb * 1_000_000_000));
+    let volunteers = Volunteers { samples_per_s, monthly_bytes, ..Volunteers::default() };
+    let (codec, staleness) = choose(model, Samples(1000), &volunteers, named);
+    format!("{codec} {}", staleness.epochs())
+}
+
+#[test]
+fn the_more_room_the_links_have_the_nearer_a_run_of_muon_is_to_one_process() {
+    let large = with_owners(&model(400_000_000));
+    let all = [15.0, 50.0, 100.0, 300.0, 3000.0, 30_000.0].map(|seconds| chosen(&large, seconds, None, (None, None)));
+    assert_eq!(all, ["trellis 1", "trellis-2.2 1", "trellis-3.2 1", "int8 1", "int8 0", "f32 0"]);
+    assert_eq!(chosen(&with_owners(&model(1_000_000)), 60.0, None, (None, None)), "f32 0");
+    assert_eq!(choose(&large, Samples(1000), &Volunteers::default(), (None, None)), (Codec::TRELLIS, Staleness::One));
+}
+
+#[test]
+fn that_choice_keeps_to_caps_and_to_what_is_named_and_leaves_other_optimizers_alone() {
+    let large = with_owners(&model(400_000_000));
+    assert_eq!(chosen(&large, 3000.0, Some(600), (None, None)), "trellis-3.2 0");
+    assert_eq!(chosen(&large, 3000.0, Some(1), (None, None)), "trellis 1");
+    assert_eq!(chosen(&large, 3000.0, None, (None, Some(Staleness::One))), "f32 1");
+    assert_eq!(chosen(&large, 3000.0, None, (Some(Codec::TRELLIS), None)), "trellis 0");
+    assert_eq!(chosen(&large, 3000.0, None, (Some(Codec::FACTORED), None)), "factored 1");
+    assert_eq!(chosen(&model(400_000_000), 3000.0, None, (None, None)), "rot2-4 1");
 }

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 
 use bytesize::ByteSize;
 use swarmstep_organiser::{
-    MAX_DAILY_WRITES, MOST_LOCAL_TRAINERS, USUAL_OWNERS, Volunteers, codec_for, codecs_to_consider, inner_bytes,
+    MAX_DAILY_WRITES, MOST_LOCAL_TRAINERS, USUAL_OWNERS, Volunteers, Way, codec_for, codecs_to_consider, inner_bytes,
     local_steps_for, memory_bytes, recommends_owners, with_owners,
 };
 use swarmstep_protocol::Charter;
@@ -31,6 +31,7 @@ pub(super) fn describe(
     writeln!(out, "\nOn a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:")?;
     estimate(out, charter, volunteers)?;
     writeln!(out, "Tell your volunteers. They can set caps with --max-upload and --max-monthly.")?;
+    worth(out, charter, volunteers)?;
     let [one, four, many] = [1, 4, USUAL_OWNERS].map(|owners| memory_bytes(charter, owners));
     if one - many > NOTABLE_BYTES {
         let (one, four) = (size(one), size(four));
@@ -66,7 +67,7 @@ pub(super) fn describe(
             )?;
             writeln!(out, "It saves traffic, but has had only a short trial on trained weights.")?;
         } else {
-            writeln!(out, "In a small trial from scratch its loss was 0.6% above AdamW's after as many epochs.")?;
+            writeln!(out, "In a small trial from scratch it learnt about as much in an epoch as AdamW did.")?;
             writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
         }
     }
@@ -80,6 +81,39 @@ pub(super) fn describe(
         fit(out, "this run", charter, volunteers)?;
     }
     Ok(())
+}
+
+/// Says what Muon's codec and staleness cost in learning, and what the other choices would come to.
+fn worth(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
+    let ways = Way::all(&charter.model, charter.target, volunteers);
+    let is_own = |way: &&Way| (way.codec, way.staleness) == (charter.codec, charter.staleness);
+    let Some(own) = ways.iter().find(is_own) else { return Ok(()) };
+    writeln!(
+        out,
+        "\nWith the codec {} and staleness {}, an epoch teaches about {:.0}% of what one machine's step on the same \
+         samples does.\nThat is from trials on small models (docs/training.md).",
+        own.codec,
+        own.staleness.epochs(),
+        100.0 * own.worth
+    )?;
+    if volunteers.samples_per_s.is_none() {
+        return writeln!(
+            out,
+            "Give `samples_per_s` under [volunteers], to have the quickest choice made for you."
+        );
+    }
+    writeln!(out, "The hours to a given loss, over this run's:")?;
+    for both in ways.chunk_by(|one, other| one.codec == other.codec) {
+        let cell = |way: &Way| {
+            let (times, staleness) = (way.time_a_step().div_duration_f64(own.time_a_step()), way.staleness.epochs());
+            format!("{times:.2} at staleness {staleness}{}", if way.is_affordable(volunteers) { "" } else { " (*)" })
+        };
+        writeln!(out, "  {:12} {}", both[0].codec, Vec::from_iter(both.iter().map(cell)).join(", "))?;
+    }
+    match ways.iter().all(|way| way.is_affordable(volunteers)) {
+        true => Ok(()),
+        false => writeln!(out, "  (*) needs more traffic than volunteers can give, or wears their disks"),
+    }
 }
 
 /// Says whether they would help the `best` run that has none.
@@ -232,6 +266,20 @@ mod tests {
     fn a_large_run_with_muon_warns_of_the_memory_of_few_owners() {
         let text = said(with_owners(&adamw(95)), 100, Volunteers::default());
         assert!(text.contains("GB for one alone") && !text.contains("recommended") && !text.contains("SSD"), "{text}");
+    }
+
+    #[test]
+    fn a_run_of_muon_is_told_what_its_codec_costs_and_what_others_would() {
+        let with =
+            |samples_per_s| said(with_owners(&adamw(95)), 100, Volunteers { samples_per_s, ..Default::default() });
+        let (unknown, slow) = (with(None), with(Some(100.0)));
+        assert!(unknown.contains("codec trellis and staleness 1, an epoch teaches about 50%"), "{unknown}");
+        assert!(unknown.contains("Give `samples_per_s`") && !unknown.contains("hours to"), "{unknown}");
+        assert!(slow.contains("trellis      0.96 at staleness 0, 1.00 at staleness 1\n"), "{slow}");
+        assert!(
+            slow.contains("int8         0.") && !said(adamw(2), 10, Volunteers::default()).contains("teaches"),
+            "{slow}"
+        );
     }
 
     #[test]

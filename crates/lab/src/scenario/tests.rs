@@ -127,7 +127,7 @@ fn speeds_have_the_class_mean_and_depend_on_the_seed_but_not_on_other_classes() 
 fn auto_is_what_init_chooses_for_the_size_and_a_width_shapes_the_padding() {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/lexicon-400m.toml");
     let large = Scenario::load(&path, &[]).unwrap().run;
-    assert_eq!((large.padding_optimizer, &*large.codec.to_string()), (PaddingOptimizer::Muon, "factored"));
+    assert_eq!((large.padding_optimizer, &*large.codec.to_string()), (PaddingOptimizer::Muon, "trellis"));
     let model = crate::standin::model_of(&large);
     let padding = || model.tensors().iter().filter(|tensor| tensor.name.starts_with("padding"));
     assert_eq!(padding().map(|tensor| tensor.parameters()).sum::<u64>(), 400_000_000);

@@ -26,7 +26,7 @@ use self::error::{Mistake, checked};
 use self::job::JobTable;
 pub use self::job::{JobChecker, JobPreparer, prepare_jobs_with};
 use self::settings::{Group, OptimizerTable, ScheduleTable, VolunteersTable};
-use crate::{Volunteers, checkpoint_interval_of, codec_for};
+use crate::{Volunteers, checkpoint_interval_of, choose};
 
 pub(crate) const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
 /// Sound training stays orders of magnitude below this, and a gradient that is still scaled for float16 does not.
@@ -150,9 +150,9 @@ impl Recipe {
         let fingerprint = fingerprint.transpose()?;
         let local_steps = local_steps::resolve(&file)?;
         let staleness = match checked(file.staleness.as_ref(), "staleness", "0 or 1", |&epochs| epochs <= 1)? {
-            None if local_steps.is_none() => Staleness::default(),
-            None | Some(0) => Staleness::Zero,
-            Some(_) => Staleness::One,
+            None if local_steps.is_none() => None,
+            None | Some(0) => Some(Staleness::Zero),
+            Some(_) => Some(Staleness::One),
         };
         let every = checked(file.checkpoint_every.as_ref(), "checkpoint_every", "at least 1", |&epochs| epochs > 0)?;
         let limit = checked(file.gradient_limit.as_ref(), "gradient_limit", "above 0", settings::is_positive)?;
@@ -185,7 +185,7 @@ impl Recipe {
         file.optimizer.suit(origin, job.as_ref().is_some_and(|job| job.has_shards));
         let steps_each = local_steps.map_or(1, |local| local.steps.into());
         let (schedule, groups) =
-            settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness, steps_each)?;
+            settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness.unwrap_or_default(), steps_each)?;
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
             tensors::sort(&file, &weights, &aliases)?;
@@ -204,9 +204,10 @@ impl Recipe {
             true => with_muon(Feedback::DEFAULT)?,
             false => lay_out((trained.clone(), groups)),
         };
-        // The codec follows from the model's size, and Muon's lookahead from the codec.
+        // The codec follows from the model's size, and Muon's lookahead from the codec. Only Muon's staleness may
+        // differ from the default, and nothing above depends on that.
         let with_local_steps = |model: Model| local_steps.and_then(|it| model.with_local_steps(it)).unwrap_or(model);
-        let codec = codec.unwrap_or_else(|| codec_for(&with_local_steps(model.clone())));
+        let (codec, staleness) = choose(&with_local_steps(model.clone()), target, &volunteers, (codec, staleness));
         if file.optimizer.is_muon() {
             model = with_muon(Feedback::suited_to(staleness.epochs(), codec.format(Stage::Update)))?;
         }

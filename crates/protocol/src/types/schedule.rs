@@ -90,7 +90,7 @@ impl Ladder {
     /// `None` if the codec leaves no choice. `median` is the size of the median contribution to the last update.
     pub fn new(charter: &Charter, seats: usize, median: Option<Samples>) -> Option<Self> {
         charter.upload_formats().next()?;
-        let formats = charter.format_for_many_samples().into_iter().chain(charter.upload_formats());
+        let formats = charter.formats_for_many_samples().chain(charter.upload_formats());
         let mean_samples = charter.target.0 as f64 / seats as f64;
         Some(Self {
             rungs: formats.map(|format| (format, charter.upload_bytes(Some(format)))).collect(),

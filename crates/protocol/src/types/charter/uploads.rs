@@ -58,15 +58,16 @@ impl Charter {
         self.codec.uploads().filter(move |_| has_choice)
     }
 
-    /// A finer format than those, for a contribution with so many of the samples that its noise would dominate the mean.
-    /// A codec that names its finest format has none.
-    pub(crate) fn format_for_many_samples(&self) -> Option<Format> {
-        match self.codec {
-            Codec::FITTED => Some(Format::Rot(Bits::Two)),
-            Codec::FACTORED => Some(Format::Factored(Rest::Rot(Bits::Two))),
-            Codec::TRELLIS => Some(Format::Trellis(Size::B220)),
-            _ => None,
-        }
+    /// Finer formats than those, for a contribution with so many of the samples that its noise would dominate the mean.
+    /// The finest comes first. A codec that names its finest format has none.
+    pub(crate) fn formats_for_many_samples(&self) -> impl Iterator<Item = Format> {
+        let formats: &[Format] = match self.codec {
+            Codec::FITTED => &[Format::Rot(Bits::Two)],
+            Codec::FACTORED => &[Format::Factored(Rest::Rot(Bits::Two))],
+            Codec::TRELLIS => &[Format::Trellis(Size::B220), Format::Trellis(Size::B160)],
+            _ => &[],
+        };
+        formats.iter().copied()
     }
 
     /// The format of a contribution that names this one, or none.
@@ -82,7 +83,7 @@ impl Charter {
     /// Whether a chunk can be part `index` of an input at `stage` that names this format, or none.
     pub(crate) fn fits_input(&self, stage: Stage, named: Option<Format>, index: u32, chunk: &Payload) -> bool {
         let mut allowed =
-            self.upload_formats().chain(self.format_for_many_samples()).filter(|_| stage == Stage::Contribution);
+            self.upload_formats().chain(self.formats_for_many_samples()).filter(|_| stage == Stage::Contribution);
         let Some(named) = named else { return allowed.next().is_none() && self.fits(stage, index, chunk) };
         allowed.any(|format| format == named)
             && chunk.format() == if self.model.holds_buffers(index) { Format::F32 } else { named }

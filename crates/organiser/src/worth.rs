@@ -1,0 +1,84 @@
+//! What an epoch of Muon teaches under a codec and a staleness, and so which of them reach a given loss soonest.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Samples, Staleness};
+use swarmstep_tensor::{Codec, Format, Model, Size};
+
+use crate::choice::{MAX_CHECKPOINT_EVERY, spares_disks};
+use crate::{Estimate, Volunteers, codec_for};
+
+/// Muon's codecs, from the exact to the coarsest. Each has the share of its epochs with which one process reached the
+/// same loss in bench/gate, at staleness 0. docs/training.md has the trials.
+pub(crate) const MUON_CODECS: [(Codec, f64); 5] = [
+    (Codec::F32, 1.0),
+    (Codec::Int8, 1.0),
+    (Codec::Fitted { finest: Format::Trellis(Size::B320) }, 0.85),
+    (Codec::Fitted { finest: Format::Trellis(Size::B220) }, 0.75),
+    (Codec::TRELLIS, 0.55),
+];
+/// What staleness 1 leaves of that.
+const STALE_WORTH: f64 = 0.9;
+/// A coarser way must be so many times as quick, since none of this is known more exactly.
+const LEAST_GAIN: f64 = 1.02;
+
+/// A codec and a staleness for a run of Muon without local steps, and what they come to.
+#[derive(Clone, Copy, Debug)]
+pub struct Way {
+    /// The run's codec.
+    pub codec: Codec,
+    /// The run's staleness.
+    pub staleness: Staleness,
+    /// What an epoch teaches, as a share of one process's step on the same samples.
+    pub worth: f64,
+    /// On typical links, and with the volunteers' machines if their speed is known.
+    pub estimate: Estimate,
+}
+
+impl Way {
+    /// All that are known, from the exact to the coarsest. There are none for other kinds of run.
+    pub fn all(model: &Model, target: Samples, volunteers: &Volunteers) -> Vec<Self> {
+        let codecs = MUON_CODECS.into_iter().filter(|_| model.steps_at_owners() && model.local_steps().is_none());
+        let both = |(codec, fresh_worth): (Codec, f64)| {
+            [(Staleness::Zero, fresh_worth), (Staleness::One, fresh_worth * STALE_WORTH)].map(|(staleness, worth)| {
+                Self {
+                    codec,
+                    staleness,
+                    worth,
+                    estimate: volunteers.pace(Estimate::of(model, codec), target, staleness),
+                }
+            })
+        };
+        codecs.flat_map(both).collect()
+    }
+
+    /// How long it takes to learn what one process does in a step.
+    pub fn time_a_step(&self) -> Duration {
+        self.estimate.epoch.div_f64(self.worth)
+    }
+
+    /// Whether it keeps the mean volunteer within their monthly traffic, and spares the holders' disks.
+    pub fn is_affordable(&self, volunteers: &Volunteers) -> bool {
+        let monthly = volunteers.monthly(&self.estimate, self.estimate.mean_bytes());
+        volunteers.monthly_bytes.is_none_or(|budget| monthly <= budget)
+            && spares_disks(&self.estimate, MAX_CHECKPOINT_EVERY)
+    }
+}
+
+/// The codec and the staleness of a run, where its organiser has `named` none. If the volunteers' speed is known, they
+/// are the affordable ones that reach a given loss soonest.
+pub fn choose(
+    model: &Model,
+    target: Samples,
+    volunteers: &Volunteers,
+    named: (Option<Codec>, Option<Staleness>),
+) -> (Codec, Staleness) {
+    let is_open = |way: &Way| named.0.is_none_or(|it| it == way.codec) && named.1.is_none_or(|it| it == way.staleness);
+    let ways = Way::all(model, target, volunteers).into_iter().filter(|_| volunteers.samples_per_s.is_some());
+    let quicker =
+        |best: Way, way: Way| if way.time_a_step().mul_f64(LEAST_GAIN) < best.time_a_step() { way } else { best };
+    match ways.filter(|way| is_open(way) && way.is_affordable(volunteers)).reduce(quicker) {
+        Some(way) => (way.codec, way.staleness),
+        None => (named.0.unwrap_or_else(|| codec_for(model)), named.1.unwrap_or_default()),
+    }
+}
