@@ -32,8 +32,8 @@ def task(trial: Trial) -> tuple[int, ...]:
 
 
 def is_one_process(trial: Trial) -> bool:
-    is_exact = {trial.fibre, trial.cable, trial.slow, trial.sums, trial.down} == {"exact"}
-    return trial.name == REFERENCE and is_exact and not (trial.mix or trial.staleness or trial.resets or trial.blackouts)
+    is_exact = not trial.mix and {trial.fibre, trial.cable, trial.slow, trial.sums, trial.down} == {"exact"}
+    return trial.name == REFERENCE and is_exact and not (trial.staleness or trial.resets or trial.blackouts)
 
 
 def verdicts(losses: dict[Trial, float]) -> list[Verdict]:

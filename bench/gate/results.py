@@ -10,11 +10,11 @@ SETTINGS = [field.name for field in fields(Trial)]
 
 
 def read(results: Path) -> dict[Trial, float]:
+    def trial(line: dict[str, str]) -> Trial:
+        return Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS if name in line))
+
     with results.open() as file:
-        return {
-            Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS if name in line)): float(line["held_out"])
-            for line in csv.DictReader(file)
-        }
+        return {trial(line): float(line["held_out"]) for line in csv.DictReader(file)}
 
 
 def begin(results: Path) -> None:

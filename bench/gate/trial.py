@@ -26,7 +26,7 @@ class Trial:
     slow: str = "2"
     """DSL, and the slow machines."""
     mix: str = ""
-    """Contributors in place of those classes, as in `12x1+@358;2x1/64+@40`: how many, their code, and each one's tokens.
+    """Contributors in place of those classes, as in `12x1+@358;2x1/64+@40`: how many, their code, and their tokens.
 
     `contributors` and `rows_each` then only say which trials of one process it is held to."""
     sums: str = "4"

@@ -96,7 +96,7 @@ impl Order {
         // A block moves to the next rate if that takes more than `price` off the error for each byte.
         let at_price = |price: f64| {
             let (mut counts, mut left) = (Vec::with_capacity(RATES.len()), count);
-            for [rate, next] in RATES[coarsest..].array_windows() {
+            for (rate, next) in RATES[coarsest..].iter().zip(&RATES[coarsest + 1..]) {
                 let gain =
                     f64::from(rate.variance() - next.variance()) / (next.block_bytes() - rate.block_bytes()) as f64;
                 let finer = weights[..left].partition_point(|weight| weight * gain > price);

@@ -100,7 +100,7 @@ fn search<S: Simd>(simd: S, rate: &Rate, blocks: &[Rounded; BATCH], count: usize
                 for state in (0..STATES).rev() {
                     let lead = windows[2 * state + 1] - windows[2 * state];
                     scores[state] = windows[2 * state] + lead.max(zero);
-                    choice = choice + choice | lead.cast_unsigned() >> 15;
+                    choice = (choice + choice) | (lead.cast_unsigned() >> 15);
                 }
                 choices.push(choice);
             }
@@ -116,8 +116,8 @@ fn search<S: Simd>(simd: S, rate: &Rate, blocks: &[Rounded; BATCH], count: usize
             let mut planes = [zero.cast_unsigned(); MAX_BITS];
             for period in choices.chunks(rate.bits).rev() {
                 for (&choice, plane) in period.iter().zip(&mut planes).rev() {
-                    *plane = *plane + *plane | state >> (MEMORY as u32 - 1);
-                    state = (state + state | !choice >> state & 1) & (STATES as u16 - 1);
+                    *plane = (*plane + *plane) | (state >> (MEMORY as u32 - 1));
+                    state = ((state + state) | (!choice >> state & 1)) & (STATES as u16 - 1);
                 }
             }
             for (place, plane) in planes[..rate.bits].iter().enumerate() {
