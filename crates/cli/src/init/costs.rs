@@ -97,10 +97,7 @@ fn worth(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io
         100.0 * own.worth
     )?;
     if volunteers.samples_per_s.is_none() {
-        return writeln!(
-            out,
-            "Give `samples_per_s` under [volunteers], to have the quickest choice made for you."
-        );
+        return writeln!(out, "Give `samples_per_s` under [volunteers], to have the quickest choice made for you.");
     }
     writeln!(out, "The hours to a given loss, over this run's:")?;
     for both in ways.chunk_by(|one, other| one.codec == other.codec) {
