@@ -127,10 +127,12 @@ impl Peer {
             Some(_) => return self.cx.refuse(Some(from), Refusal::Malformed),
             None => None,
         };
-        let welcome = |(plan, _): &(Arc<Plan>, Duration)| match &self.round {
+        let welcome = |(plan, age): &(Arc<Plan>, Duration)| match &self.round {
             Some(round) if !moved && round.plan.id == plan.id => false,
             Some(round) if !moved && self.turnout().is_some() => {
-                asked && !self.stays_in_round() || round.is_led_by(from) && plan.term > round.plan.term
+                // The hail that drew it here may have been held up for so long that the round has ended since.
+                asked && *age < LIVELY_FOR && !self.stays_in_round()
+                    || round.is_led_by(from) && plan.term > round.plan.term
             }
             _ => true,
         };
