@@ -202,6 +202,10 @@ impl Keeper {
         }
     }
 
+    pub fn is_stepping(&self) -> bool {
+        !self.jobs.is_empty()
+    }
+
     /// What it has so far of a set's step.
     pub fn chunks_of(&self, set: Hash) -> impl Iterator<Item = (u32, &Payload)> {
         let attempts = self.attempts.iter().filter(move |attempt| attempt.set == set && !attempt.is_closed);

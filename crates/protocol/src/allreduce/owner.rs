@@ -323,6 +323,10 @@ impl Owner {
         self.slice.is_empty() && self.has_parts() && !self.has_seen_churn
     }
 
+    pub fn is_summing(&self) -> bool {
+        self.summing.is_some()
+    }
+
     pub fn has_parts(&self) -> bool {
         !self.parts.is_empty()
     }

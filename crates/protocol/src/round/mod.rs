@@ -12,6 +12,7 @@ mod roles;
 mod spread;
 mod timetable;
 mod traffic;
+mod workload;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ use swarmstep_tensor::Hash;
 
 use self::push::Push;
 use self::timetable::Timetable;
+use self::workload::Workload;
 use crate::allreduce::delegate::Delegate;
 use crate::allreduce::group_leader::{GroupLeader, Word};
 use crate::allreduce::keeper::Keeper;
@@ -79,6 +81,7 @@ pub(crate) struct Round {
     ladder: Option<Ladder>,
     pub past: Past,
     timetable: Timetable,
+    workload: Workload,
     /// See [`time_to_serve`](Self::time_to_serve).
     serving: Duration,
     /// The states that this epoch's gradients may be computed on.
@@ -135,6 +138,7 @@ impl Round {
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
             ladder: Ladder::new(&cx.charter, plan.roster.0.len(), chain.last_update().and_then(formats::median_share)),
             past: Past::default(),
+            workload: Workload::default(),
             serving: Duration::ZERO,
             timetable: Timetable::new(cx.now, &cx.charter, &plan, None),
             bases: parent.next_bases(cx.charter.staleness),
@@ -181,6 +185,7 @@ impl Round {
         self.past = Past { long_rounds, restarts, restarts_for_voters, ..left.past };
         let schedule = left.timetable.next.filter(|_| !is_same_epoch).or(left.timetable.schedule);
         self.timetable = Timetable::new(cx.now, &cx.charter, &self.plan, schedule.filter(|_| self.ladder.is_some()));
+        self.workload = left.workload.next_round();
         self.serving = self.time_to_serve();
         if self.parent.round == left.plan.id && self.parent.update.is_some() {
             let sum_bytes = left.member.owner.slice().len() as u64 * cx.charter.chunk_bytes(Level::Swarm.parts());
@@ -330,6 +335,7 @@ impl Round {
                 self.placement.is_some().then_some(keeper),
             );
         }
+        self.workload.note(cx, self.member.owner.is_summing() || keeper.is_stepping());
         self.queue_pushes(cx, keeper);
         self.lead_round(cx, status, exchange);
         self.greet_absentees(cx);
@@ -389,7 +395,10 @@ impl Round {
         leader.advance(cx, &self.plan, exchange, &mut self.bequest);
         if let Some(ladder) = &self.ladder {
             let (target, staleness) = (cx.charter.target, cx.charter.staleness.epochs());
-            leader.plan_next(cx, &Planner { ladder, target, staleness, tail: status.tail });
+            leader.plan_next(
+                cx,
+                &Planner { ladder, target, staleness, tail: status.tail, arithmetic: self.workload.last },
+            );
         }
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);

@@ -47,7 +47,7 @@ impl Push {
 impl Round {
     /// Whether the round's transfers are long enough for pushing to matter, and its keepers have the room.
     pub(super) fn has_pushes(&self) -> bool {
-        !self.head_start().is_zero()
+        self.timetable.has_room && !self.head_start().is_zero()
     }
 
     /// Queues this keeper's new chunks.

@@ -29,6 +29,8 @@ const QUICK_UPLOADS_LEAD: f64 = 1.3;
 /// Where summing takes more than this part of an upload, the owners' links are full anyway. To overlap would then only
 /// hold up updates and stragglers.
 const MOST_SUMMING: f64 = 0.75;
+/// A planned epoch's uploads all end together, so its head start may be this much of one, and not just half.
+const MOST_PLANNED: f64 = 0.85;
 /// With no plan, a link uploads for this share of the time from a seal to the next close.
 const UNPLANNED_SHARE: f64 = 0.9;
 /// A shorter head start would be lost in the error of the members' estimates.
@@ -38,6 +40,8 @@ pub(super) struct Timetable {
     entered_at: Time,
     /// See [`typical_upload`].
     typical_upload: Duration,
+    /// See [`MOST_SUMMING`].
+    pub has_room: bool,
     head_start: Duration,
     /// When the round before expected this epoch's uploads to end.
     foreseen: Option<Time>,
@@ -62,11 +66,18 @@ impl Timetable {
         let spreading = hidden as f64 * charter.bytes(Stage::Update) as f64 / bytes_per_s.max(1.0);
         let has_room = summing <= typical_upload.mul_f64(MOST_SUMMING);
         let summing = if charter.upload_formats().next().is_some() { summing.mul_f64(FITTED_SUMMING) } else { summing };
-        let head_start = Some(summing.min(typical_upload / 2)).filter(|&time| has_room && time >= LEAST_HEAD_START);
+        let head_start = match (schedule.map(|schedule| schedule.arithmetic.get()), has_room) {
+            (Some(arithmetic), true) => summing.max(arithmetic).min(typical_upload.mul_f64(MOST_PLANNED)),
+            // The links are full, but the processors need not wait for them.
+            (Some(arithmetic), false) => arithmetic.min(typical_upload / 2),
+            (None, true) => summing.min(typical_upload / 2),
+            (None, false) => Duration::ZERO,
+        };
         Self {
             entered_at: now,
             typical_upload,
-            head_start: head_start.unwrap_or_default(),
+            has_room,
+            head_start: if head_start >= LEAST_HEAD_START { head_start } else { Duration::ZERO },
             foreseen: None,
             sum_bytes: 0,
             spreading: Duration::from_secs_f64(if bytes_per_s > 0.0 { spreading } else { 0.0 }),

@@ -38,7 +38,8 @@ impl Swarm {
     }
 
     fn plan(&self, staleness: u8) -> Option<Schedule> {
-        Planner { ladder: &self.ladder, target: self.target, staleness, tail: ms(2000) }.plan(&self.all)
+        Planner { ladder: &self.ladder, target: self.target, staleness, tail: ms(2000), arithmetic: ms(0) }
+            .plan(&self.all)
     }
 
     fn part(&self, class: &Class) -> Part {

@@ -74,6 +74,8 @@ pub struct Schedule {
     pub computing: Millis,
     /// For how long a peer with the finest format computes, if the epoch has no use for all the compute there is.
     pub turn: Option<Millis>,
+    /// How long the round's leader has lately needed for its own share of the sums and steps, as one of the strong owners.
+    pub arithmetic: Millis,
 }
 
 /// The formats that a run's contributions may take, and what decides between them beside time.
@@ -142,6 +144,8 @@ pub(crate) struct Planner<'a> {
     pub staleness: u8,
     /// From the end of the uploads to the seal.
     pub tail: Duration,
+    /// See [`Schedule::arithmetic`].
+    pub arithmetic: Duration,
 }
 
 impl Planner<'_> {
@@ -188,7 +192,10 @@ impl Planner<'_> {
         let learning = uploads.iter().map(effective).sum::<f64>().powf(LEARNING_EXPONENT) / epoch_s;
         let millis = |seconds: f64| Duration::try_from_secs_f64(seconds + 0.001).unwrap_or(Duration::MAX).into();
         let [window, epoch, computing] = [window_s, epoch_s, about_s].map(millis);
-        Some((learning, Schedule { window, epoch, computing, turn: turn_s.map(millis) }))
+        Some((
+            learning,
+            Schedule { window, epoch, computing, turn: turn_s.map(millis), arithmetic: self.arithmetic.into() },
+        ))
     }
 }
 
