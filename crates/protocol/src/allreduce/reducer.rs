@@ -9,7 +9,6 @@ use swarmstep_tensor::{Format, Hash, Stage};
 use super::allowance::Allowance;
 use super::eviction::{Candidates, Eviction};
 use crate::runtime::context::Context;
-use crate::types::charter::Charter;
 use crate::types::ids::{BytesPerSecond, InvitationId, PeerId, Seat};
 use crate::types::layout::{Layout, SliceId};
 use crate::types::payload::Manifest;
@@ -177,7 +176,9 @@ impl Reducer {
     /// Deals the chunks among `candidates`, or to the proposer if there are none. A named set lapses as soon as an owner
     /// lacks an input that is not awaited. Gives the failing of each owner that is replaced in mid-round.
     pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
-        self.staff_by(cx, candidates, |candidates, before| deal(&cx.charter, candidates, before))
+        let chunks = cx.charter.model.gradient_chunks();
+        let deal = if cx.charter.upload_formats().next().is_some() { Layout::deal_small_parts } else { Layout::deal };
+        self.staff_by(cx, candidates, |candidates, before| deal(chunks, candidates, before))
     }
 
     /// The same with another way to deal. That is given the layout before, if parts may be under way by it.
@@ -322,12 +323,6 @@ impl Reducer {
         let manifest = receipt::assemble(&vouchers, set, cx.charter.model.gradient_chunks()).ok()?;
         Some((vouchers, manifest))
     }
-}
-
-/// Deals a sum's chunks as the run's codec calls for.
-pub(crate) fn deal(charter: &Charter, candidates: &Candidates, before: Option<&Layout>) -> Layout {
-    let deal = if charter.upload_formats().next().is_some() { Layout::deal_small_parts } else { Layout::deal };
-    deal(charter.model.gradient_chunks(), candidates, before)
 }
 
 #[cfg(test)]

@@ -30,7 +30,6 @@ pub(crate) use crate::allreduce::member::Status;
 use crate::allreduce::owner::Owner;
 use crate::allreduce::past::Past;
 use crate::allreduce::placement::Placement;
-use crate::allreduce::reducer;
 use crate::allreduce::round_leader::{Draft, RoundLeader};
 use crate::commit::checkers::Checkers;
 use crate::commit::decider::Decider;
@@ -49,7 +48,7 @@ use crate::types::roster::Roster;
 use crate::types::schedule::{Ladder, Means, Planner, Schedule};
 use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
-use crate::wire::message::{Churn, Lag, Level, Orders, Turnout};
+use crate::wire::message::{Lag, Level, Turnout};
 use crate::wire::note::{Activity, Note, Stage};
 
 /// A round that has shown no majority of its deciders for this long is given up. It is time enough to go past three
@@ -191,21 +190,6 @@ impl Round {
         if self.parent.round == left.plan.id && self.parent.update.is_some() {
             let sum_bytes = left.member.owner.slice().len() as u64 * cx.charter.chunk_bytes(Level::Swarm.parts());
             self.timetable.follow(left.member.follower.next_outlook.at(cx.now), sum_bytes);
-            self.presume_layout(cx);
-        }
-    }
-
-    /// Where uploads begin with the seal, they go by a layout that follows from the plan, and wait for no notice. The
-    /// group's leader begins with the same.
-    fn presume_layout(&mut self, cx: &Context) {
-        let plan = &*self.plan;
-        let seats = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().filter(|&&seat| plan.serves_group(seat));
-        let owners = Vec::from_iter(seats.map(|&seat| (seat, plan.info(seat).uplink)));
-        if self.seat.is_some() && plan.term == 0 && !owners.is_empty() && !self.head_start().is_zero() {
-            let layout = self.placement.as_ref().and_then(|placement| placement.for_lone_group(plan));
-            let layout = layout.unwrap_or_else(|| reducer::deal(&cx.charter, &owners, None));
-            self.member.contributions.set_layout(cx.now, &layout);
-            self.member.owner.obey(self.seat, &Orders { layout, set: None, churn: Churn::Low });
         }
     }
 
