@@ -16,9 +16,9 @@ const OUTPUT_BYTES_PER_S: f64 = 1e9;
 const SUBTRACT_NS: f64 = 0.7;
 const HASH_NS: f64 = 0.6;
 /// How many times as long as on an idle machine a factored format takes in mid-round, when the network wants the same cores.
-/// An upload's encoding took 0.6 s at the median and 1.0 s at the 90th percentile, where the rates below give 0.5 s.
+/// An upload's encoding took 0.6 s at the median and 1.0 s at the 90th percentile, where the rates then gave 0.5 s.
 const FACTORED_ENCODING_IN_ROUND: f64 = 1.6;
-/// The same for sums, which took 4.5 and 8.0 ns for each value of each part, where the rates give 2.
+/// The same for sums, which took 4.5 and 8.0 ns for each value of each part, where the rates then gave 2.
 const FACTORED_SUMS_IN_ROUND: f64 = 3.1;
 
 /// One core's nanoseconds for one value.
@@ -30,7 +30,7 @@ struct Rates {
 }
 
 impl Rates {
-    /// As the tensor crate's `codec_costs` example measures them, without 512-bit vectors.
+    /// As the tensor crate's `codec_costs` and `epoch_costs` examples measure them, without 512-bit vectors.
     fn of(format: Format) -> Self {
         let (encode_ns, add_ns, decode_ns) = match format {
             Format::F32 => (0.0, 1.0, 0.0),
@@ -40,10 +40,10 @@ impl Rates {
             Format::Rot(Bits::Two) => (2.1, 0.24, 1.3),
             Format::Rot(Bits::Three) => (2.4, 0.35, 1.4),
             Format::Rot(Bits::Four) => (2.9, 0.52, 1.5),
-            Format::OneOf(_) => (2.0, 0.17, 1.2),
+            Format::OneOf(_) => (2.0, 0.17, 0.8),
             Format::Factored(_) => {
                 let rest = Self::of(format.of_blocks());
-                (rest.encode_ns + 2.8, rest.add_ns + 0.6, rest.decode_ns + 0.6)
+                (rest.encode_ns + 2.3, rest.add_ns + 0.6, rest.decode_ns + 0.6)
             }
             // The search takes a step for each bit, but finer rates have less else to do.
             Format::Trellis(size) => ((2.2 + 6.8 * size.bits()).min(10.5), 1.2, 1.2 + 0.15 * size.bits()),
@@ -65,12 +65,13 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
     let Some(first) = columns.iter().flatten().next() else { return Duration::ZERO };
     let parts = Rates::of(first.format());
     // A part that has a rotation of its own is decoded by itself.
-    let add_ns = if charter.upload_formats().next().is_some() { parts.decode_ns } else { parts.add_ns };
-    let added: usize = columns.iter().flatten().map(|part| part.value_count()).sum();
+    let is_decoded = charter.upload_formats().next().is_some();
+    let add_ns = |part: &Payload| if is_decoded { Rates::of(part.format()).decode_ns } else { parts.add_ns };
+    let added_ns: f64 = columns.iter().flatten().map(|part| part.value_count() as f64 * add_ns(part)).sum();
     let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
     let in_round =
         if matches!(format, Format::Factored(_) | Format::Trellis(_)) { FACTORED_SUMS_IN_ROUND } else { 1.0 };
-    let adding_s = (added as f64 * add_ns + given as f64 * parts.decode_ns) / 1e9;
+    let adding_s = (added_ns + given as f64 * parts.decode_ns) / 1e9;
     shared(charter, in_round * (adding_s + encoding_s(format, given)))
 }
 
