@@ -21,6 +21,9 @@ use crate::quic::without_poisoning;
 const TURN: Duration = Duration::from_millis(2);
 /// A thread that has been idle may take so many turns at once, so that a chain of messages is not held up.
 const SPARE_TURNS: u32 = 8;
+/// The protocol has its say after so many tasks. It must be able to take all the frames that those can have read, or on
+/// a full thread messages would pile up unread.
+const TASKS_AT_A_TIME: u32 = 16;
 
 /// It belongs to the thread that made it.
 pub(crate) struct Turns {
@@ -59,7 +62,7 @@ impl Turns {
                 }
             });
         }
-        Ok(Self { runtime: builder.enable_all().build()?, bell })
+        Ok(Self { runtime: builder.event_interval(TASKS_AT_A_TIME).enable_all().build()?, bell })
     }
 
     pub(crate) fn block_on<F: Future>(&self, future: F) -> F::Output {
@@ -91,7 +94,30 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicU32;
+    use std::task::Poll;
+
     use super::*;
+
+    #[test]
+    fn tasks_that_never_rest_do_not_keep_the_protocol_waiting() {
+        let polls = Arc::new(AtomicU32::new(0));
+        Turns::new().unwrap().block_on(async {
+            let (tell, mut told) = tokio::sync::watch::channel(());
+            for (polls, tell) in vec![(polls.clone(), tell); 100] {
+                tokio::spawn(poll_fn(move |cx| {
+                    polls.fetch_add(1, SeqCst);
+                    tell.send_replace(());
+                    cx.waker().wake_by_ref();
+                    Poll::<()>::Pending
+                }));
+            }
+            for _ in 0..100 {
+                told.changed().await.unwrap();
+                assert!(polls.swap(0, SeqCst) <= TASKS_AT_A_TIME);
+            }
+        });
+    }
 
     #[test]
     fn sparse_work_never_waits_and_constant_work_gets_one_turn_at_a_time() {

@@ -71,8 +71,8 @@ use crate::quic::Quic;
 use crate::transport::{Datagrams, RawTransport, multiaddr};
 use crate::tuning::WITNESSES;
 
-/// How many frames may have been read and not yet handled.
-const MAX_REPORTS: usize = 32;
+/// How many frames may have been read and not yet handled. The protocol takes no more at each of its turns.
+const MAX_REPORTS: usize = 128;
 /// How long a leaving peer waits for its last messages to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
 
