@@ -28,7 +28,7 @@ const PACKET_BYTES: f64 = 1500.0;
 /// The rate grows by this much after one round with no queue, and by twice as much after each further one.
 const FIRST_STEP: f64 = 0.02;
 const LONGEST_STEP: f64 = 0.5;
-/// No step is so long that it would add more than this to the queue.
+/// No step is so long that it would add more than this to the queue, or twice this until the line's speed is first found.
 const STEP_QUEUE: Duration = Duration::from_millis(14);
 /// No round keeps less of the rate than this, for delay or for loss.
 const DEEPEST_CUT: f64 = 0.7;
@@ -275,8 +275,9 @@ impl Budget {
         if !round.is_limited || round.fresh_queue > target || rate > HEADROOM * self.line_bytes_per_s {
             return 1.0;
         }
+        let step_queue = if self.has_filled_line { STEP_QUEUE } else { 2 * STEP_QUEUE };
         let (onwards, half_way_back) =
-            (self.step.min(STEP_QUEUE.as_secs_f64() / base_s), (self.line_bytes_per_s / rate - 1.0) / 2.0);
+            (self.step.min(step_queue.as_secs_f64() / base_s), (self.line_bytes_per_s / rate - 1.0) / 2.0);
         let step = if self.is_empty(round) { onwards.max(half_way_back).min(LONGEST_STEP) } else { 0.0 };
         let ceiling = self.overflow.map_or(f64::INFINITY, |overflow| overflow.ceiling(now, base_s));
         correction.clamp(1.0 + step, 1.0 + LONGEST_STEP).min(ceiling / rate).max(1.0)
