@@ -64,21 +64,21 @@ pub(crate) fn typical_upload(charter: &Charter, median_speed: BytesPerSecond) ->
     if median_speed.0 == 0 { Duration::ZERO } else { median_speed.time_for(charter.upload_bytes(format)) }
 }
 
-/// Whether an upload that the forecast counted on is still worth beginning. The forecast is a moment old, and counted on
-/// this peer if it could just have made it then.
-pub(crate) fn is_in_reach(upload: Duration, within: Duration) -> bool {
-    upload <= within + upload / 8 + ms(1200)
+/// Whether an upload is still worth beginning. The forecast is a moment old, and counted on this peer if it could just have
+/// made it then. An epoch that `is_planned` has samples to spare, and closes without one who is later than that.
+pub(crate) fn is_in_reach(upload: Duration, within: Duration, is_planned: bool) -> bool {
+    upload <= within + if is_planned { upload / 32 + UNPLANNED_SLACK } else { upload / 8 + ms(1200) }
 }
 
 /// The format of a contribution that is cut now: the planned one, or a coarser one if only that would come in time.
 pub(crate) fn for_now(
     charter: &Charter,
     planned: Format,
-    outlook: Outlook,
+    (outlook, is_planned): (Outlook, bool),
     upload: impl Fn(Format) -> Duration,
 ) -> Format {
     match outlook {
-        Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get()) => {
+        Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get(), is_planned) => {
             let mut coarser = charter.upload_formats().filter(|it| it.added_variance() > planned.added_variance());
             coarser.find(|&format| upload(format) <= within.get() + UNPLANNED_SLACK).unwrap_or(planned)
         }

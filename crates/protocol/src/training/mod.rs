@@ -561,9 +561,7 @@ impl Training {
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
-                // The forecast counts on one who sits out only once the window has passed.
-                let is_left_out = task.parts[0].sits_out && task.window.is_some_and(|left| !left.is_zero());
-                let in_reach = is_in_reach(task.upload, within.get()) && !(is_left_out && task.upload > within.get());
+                let in_reach = is_in_reach(task.upload, within.get(), task.window.is_some());
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
@@ -642,7 +640,7 @@ impl Training {
     fn would_end_late(&self, cx: &Context, task: &Task) -> bool {
         let Some((_, period)) = self.rhythm.filter(|_| task.format.is_some()) else { return false };
         let within = task.outlook.within().or_else(|| self.open_times.usual_close_in(cx.now));
-        within.is_some_and(|within| !is_in_reach(task.upload, within.saturating_sub(period)) && period > SILENCE)
+        within.is_some_and(|within| !is_in_reach(task.upload, within.saturating_sub(period), task.window.is_some()) && period > SILENCE)
     }
 
     /// Starts a batch, for this epoch if it is `wanted` and `in_reach`, else for the next if staleness allows.
