@@ -322,7 +322,7 @@ impl GroupLeader {
             // From half of its contributions on, a peer's pace may give a whole contribution as one batch.
             let check_in = check_in.filter(|it| 2 * it.entry.offered.len() < MAX_CONTRIBUTIONS);
             let batch = check_in.and_then(|it| it.pace).filter(|_| place == Some(0)).map_or(0, |pace| pace.batch);
-            (place, id, contribution.samples(), Samples(batch.into()))
+            (place, id, contribution.effective_samples(), Samples(batch.into()))
         };
         let mut inputs: Vec<_> = self.complete.iter().map(describe).collect();
         inputs.sort_unstable();

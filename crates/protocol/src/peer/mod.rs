@@ -502,7 +502,9 @@ impl Peer {
         let is_top_up = self.is_topping_up(round);
         let (outlook, upload) =
             (round.outlook_for_cut(self.cx.now), |format| self.upload_time(round, Some(format), is_top_up));
-        let format = parts[0].format.map(|it| formats::for_now(&self.cx.charter, it, (outlook, round.window_end().is_some()), upload));
+        let format = parts[0]
+            .format
+            .map(|it| formats::for_now(&self.cx.charter, it, (outlook, round.window_end().is_some()), upload));
         let task = Task {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
             may_offer: may_train && mark.allows(epoch),

@@ -186,6 +186,9 @@ impl Round {
         let schedule = left.timetable.next.filter(|_| !is_same_epoch).or(left.timetable.schedule);
         self.timetable = Timetable::new(cx.now, &cx.charter, &self.plan, schedule.filter(|_| self.ladder.is_some()));
         self.workload = left.workload.next_round();
+        if is_same_epoch {
+            self.timetable.opened_at = left.timetable.opened_at;
+        }
         self.serving = self.time_to_serve();
         if self.parent.round == left.plan.id && self.parent.update.is_some() {
             let sum_bytes = left.member.owner.slice().len() as u64 * cx.charter.chunk_bytes(Level::Swarm.parts());

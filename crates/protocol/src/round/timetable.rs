@@ -38,6 +38,8 @@ const LEAST_HEAD_START: Duration = ms(500);
 
 pub(super) struct Timetable {
     entered_at: Time,
+    /// When this peer entered the epoch's first round. A window that began again with each round might never end.
+    pub opened_at: Time,
     /// See [`typical_upload`].
     typical_upload: Duration,
     /// See [`MOST_SUMMING`].
@@ -75,6 +77,7 @@ impl Timetable {
         };
         Self {
             entered_at: now,
+            opened_at: now,
             typical_upload,
             has_room,
             head_start: if head_start >= LEAST_HEAD_START { head_start } else { Duration::ZERO },
@@ -96,7 +99,7 @@ impl Timetable {
 
     /// Until when the epoch takes uploads even if it has its target, if it was planned.
     pub fn window_end(&self) -> Option<Time> {
-        Some(self.entered_at + self.schedule?.window.get())
+        Some(self.opened_at + self.schedule?.window.get())
     }
 
     /// How long an upload may take in an epoch that was not planned, if epochs have lately been `open` for so long.

@@ -24,7 +24,7 @@ pub(crate) struct Part {
     pub format: Option<Format>,
     /// Whether even that would not arrive within the window.
     pub sits_out: bool,
-    /// How many samples the epoch has use for, if not all.
+    /// How many samples the epoch has use for, if that is known.
     pub samples: Option<Samples>,
 }
 
@@ -35,7 +35,7 @@ impl Part {
         let Some(means) = means else { return coarsest };
         match schedule.format(ladder, &means) {
             Some(format) => {
-                Self { format: Some(format), sits_out: false, samples: schedule.samples(ladder, &means, format) }
+                Self { format: Some(format), sits_out: false, samples: Some(schedule.samples(ladder, &means, format)) }
             }
             // One batch keeps its pace known, and its user's loop turning.
             None => Self { sits_out: true, samples: Some(Samples(1)), ..coarsest },
@@ -79,7 +79,8 @@ pub(crate) fn for_now(
 ) -> Format {
     match outlook {
         Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get(), is_planned) => {
-            let mut coarser = charter.upload_formats().filter(|it| it.added_variance() > planned.added_variance());
+            let formats = charter.formats_for_many_samples().chain(charter.upload_formats());
+            let mut coarser = formats.skip_while(|&format| format != planned);
             coarser.find(|&format| upload(format) <= within.get() + UNPLANNED_SLACK).unwrap_or(planned)
         }
         _ => planned,

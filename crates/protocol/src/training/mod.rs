@@ -640,7 +640,9 @@ impl Training {
     fn would_end_late(&self, cx: &Context, task: &Task) -> bool {
         let Some((_, period)) = self.rhythm.filter(|_| task.format.is_some()) else { return false };
         let within = task.outlook.within().or_else(|| self.open_times.usual_close_in(cx.now));
-        within.is_some_and(|within| !is_in_reach(task.upload, within.saturating_sub(period), task.window.is_some()) && period > SILENCE)
+        within.is_some_and(|within| {
+            !is_in_reach(task.upload, within.saturating_sub(period), task.window.is_some()) && period > SILENCE
+        })
     }
 
     /// Starts a batch, for this epoch if it is `wanted` and `in_reach`, else for the next if staleness allows.

@@ -36,10 +36,11 @@ impl OpenTimes {
         self.last.into_iter().flatten().min().unwrap_or_default()
     }
 
-    /// The same for the time from the close to the seal. A run's first seal is far slower than any other, so it is no guide.
+    /// The time from a close to its seal: the median of three, which are guessed at first.
     pub fn tail(&self) -> Duration {
-        let guess = self.tails[1].is_none().then_some(SILENCE);
-        self.tails.into_iter().chain([guess]).flatten().min().unwrap_or_default()
+        let mut tails = self.tails.map(|tail| tail.unwrap_or(SILENCE));
+        tails.sort_unstable();
+        tails[1]
     }
 
     /// In how long this epoch should be sealed, if it has closed.
@@ -62,6 +63,19 @@ impl OpenTimes {
 mod tests {
     use super::*;
     use crate::types::time::ms;
+
+    #[test]
+    fn one_seal_that_is_late_or_early_does_not_move_the_tail() {
+        let (mut times, mut now) = (OpenTimes::default(), Time::default());
+        times.open(now);
+        let tails = [9000, 1000, 1100, 0, 1200].map(|tail_ms| {
+            times.close(now);
+            now = now + ms(tail_ms);
+            times.open(now);
+            times.tail().as_millis()
+        });
+        assert_eq!(tails, [3000, 3000, 1100, 1000, 1100]);
+    }
 
     #[test]
     fn an_epoch_is_expected_to_stay_open_as_long_as_the_shorter_of_the_last_two() {

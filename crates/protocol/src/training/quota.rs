@@ -90,6 +90,7 @@ pub(crate) fn last_top_up(target: Samples, peers: usize, part: Samples, lacking:
 
 /// One input of a sum, as [`trim`] sees it.
 pub(crate) struct Size {
+    /// Its effective samples. Where a code's noise leaves a sum worth less than its target, more can only help.
     pub samples: Samples,
     /// How many of them may be over the tolerance, since a batch cannot be split.
     pub batch: Samples,

@@ -221,6 +221,11 @@ impl Contribution {
         self.amount().discounted(self.format)
     }
 
+    /// How many exact samples would have as little noise.
+    pub(crate) fn effective_samples(&self) -> Samples {
+        Samples((self.samples().0 as f64 / f64::from(self.format.map_or(1.0, Format::discount))) as u64)
+    }
+
     /// How its gradient is encoded.
     pub fn encoding(&self, charter: &Charter) -> Encoding {
         let first_sample = self.spans.first().map_or(0, |span| span.samples.start);

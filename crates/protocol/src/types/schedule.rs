@@ -221,9 +221,10 @@ impl Schedule {
         ladder.choose(Some(samples), |bytes| means.window(bytes) <= window).map(|(format, _)| format)
     }
 
-    /// How many samples the epoch has use for from a peer with this format, if not all.
-    pub(crate) fn samples(&self, ladder: &Ladder, means: &Means, format: Format) -> Option<Samples> {
-        let seconds = self.turn?.get().as_secs_f64() * ladder.part_of_turn(format);
-        Some(Samples((f64::from(means.rate) * seconds).ceil().max(1.0) as u64))
+    /// How many samples the epoch has use for from a peer with this format. After a long epoch it could have far more.
+    pub(crate) fn samples(&self, ladder: &Ladder, means: &Means, format: Format) -> Samples {
+        let turn_s = self.turn.map_or(f64::MAX, |turn| turn.get().as_secs_f64() * ladder.part_of_turn(format));
+        let seconds = turn_s.min(SURPLUS * self.epoch.get().as_secs_f64());
+        Samples((f64::from(means.rate) * seconds).ceil().max(1.0) as u64)
     }
 }

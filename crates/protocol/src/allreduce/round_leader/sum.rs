@@ -156,7 +156,7 @@ impl Sum {
         let mut disjoint: Vec<Arc<Filed>> = complete.into_iter().filter(joins).cloned().collect();
         if samples.count() >= cx.charter.target {
             quota::trim(&mut disjoint, cx.charter.target, |filed| Size {
-                samples: filed.receipt.contributions.iter().map(Contribution::samples).sum(),
+                samples: filed.receipt.contributions.iter().map(Contribution::effective_samples).sum(),
                 batch: Samples(0),
             });
             // Keepers count on this order when they begin before the set is named.
