@@ -75,11 +75,11 @@ impl Entry {
             Note::Uploaded { id, epoch, bytes, whole_bytes } => {
                 Self::Uploaded { id: shortened(id), epoch: epoch.0, bytes, whole_bytes }
             }
-            Note::Planned { epoch, schedule, tail } => Self::Planned {
+            Note::Planned { epoch, schedule } => Self::Planned {
                 epoch: epoch.0,
                 window_s: schedule.window.get().as_secs_f64(),
                 epoch_s: schedule.epoch.get().as_secs_f64(),
-                tail_s: tail.as_secs_f64(),
+                tail_s: schedule.tail.get().as_secs_f64(),
                 turn_s: schedule.turn.map(|turn| turn.get().as_secs_f64()),
             },
             Note::Sealed(ref seal) => Self::of_seal(seal, name_of),

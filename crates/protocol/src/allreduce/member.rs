@@ -48,8 +48,6 @@ pub(crate) struct Status<'a> {
     pub next_pace: Option<Pace>,
     /// If it trains, and the round's leader plans the next epoch.
     pub means: Option<Means>,
-    /// From the end of an epoch's uploads to its seal, lately.
-    pub tail: Duration,
     pub norms: NormReport,
     pub offers: &'a [Offer],
     pub uplink: &'a Uplink,

@@ -474,13 +474,14 @@ impl Peer {
 
     /// Whether its next contribution to a planned epoch would be a further one.
     fn is_topping_up(&self, round: &Round) -> bool {
-        round.window_end().is_some() && !self.training.offers().is_empty()
+        round.window_end().is_some() && self.training.top_up().is_some()
     }
 
     /// How long a contribution cut now would take to reach its owners.
     fn upload_time(&self, round: &Round, format: Option<Format>, is_top_up: bool) -> Duration {
         let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format), is_top_up);
         let margin = if format.is_some() { (sending / 2).clamp(CUT_MARGIN, FORECAST_DELAY) } else { CUT_MARGIN };
+        let margin = if round.window_end().is_some() { margin.max(self.training.timings().2) } else { margin };
         sending + round.backlog(&self.cx, &self.uplink) + margin
     }
 
@@ -558,7 +559,6 @@ impl Peer {
                 .next_pace(&self.cx, next_upload)
                 .filter(|_| !round.head_start().is_zero() || round.window_end().is_some()),
             means: means.filter(|_| parts[0].format.is_some() && self.cx.charter.speaks_3003()),
-            tail: self.training.open_times.tail(),
             norms: self.training.norms(&self.cx, pace.is_some()),
             offers: self.training.offers(),
             uplink: &self.uplink,

@@ -251,9 +251,18 @@ impl Round {
     pub fn means(&self, uplink: &Uplink, training: &Training, margin: Duration) -> Option<Means> {
         let speed = if self.mates.is_empty() { BytesPerSecond(u32::MAX) } else { uplink.upload_speed() };
         let delay = (self.timetable.sending(self.past.dropouts.churn, uplink, 0) + margin).into();
-        let serving = self.serving.saturating_sub(training.open_times.tail()).into();
+        let tail = training.open_times.upload_tail();
+        let serving = self.serving.saturating_sub(tail).into();
         let (rate, lag, encoding) = training.timings();
-        (speed.0 > 0).then_some(Means { speed, delay, serving, rate, lag: lag.into(), encoding: encoding.into() })
+        (speed.0 > 0).then_some(Means {
+            speed,
+            delay,
+            serving,
+            rate,
+            tail: tail.into(),
+            lag: lag.into(),
+            encoding: encoding.into(),
+        })
     }
 
     /// For how long in each epoch this peer passes the update on. Most others can have it only from the strong peers that
@@ -279,8 +288,12 @@ impl Round {
             let window = self.timetable.unplanned_window(training.open_times.usual());
             Part::unplanned(ladder, window, training.last_share(), means)
         };
-        [self.timetable.schedule, self.next_schedule()]
-            .map(|schedule| schedule.map_or_else(unplanned, |schedule| Part::of(ladder, schedule, means)))
+        let [mut this, next] = [self.timetable.schedule, self.next_schedule()]
+            .map(|schedule| schedule.map_or_else(unplanned, |schedule| Part::of(ladder, schedule, means)));
+        if let Some(samples) = training.top_up().filter(|_| self.timetable.schedule.is_some()) {
+            this.format = this.format.map(|planned| ladder.for_top_up(planned, samples));
+        }
+        [this, next]
     }
 
     /// The plan for the next epoch, or this one's until that is made.
@@ -398,10 +411,7 @@ impl Round {
         leader.advance(cx, &self.plan, exchange, &mut self.bequest);
         if let Some(ladder) = &self.ladder {
             let (target, staleness) = (cx.charter.target, cx.charter.staleness.epochs());
-            leader.plan_next(
-                cx,
-                &Planner { ladder, target, staleness, tail: status.tail, arithmetic: self.workload.last },
-            );
+            leader.plan_next(cx, &Planner { ladder, target, staleness, arithmetic: self.workload.last });
         }
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);

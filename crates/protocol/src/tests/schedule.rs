@@ -18,8 +18,8 @@ type Class = (usize, u32, f32);
 const HOMES: [Class; 3] = [(25, 300, 3.0), (55, 35, 3.0), (20, 10, 3.0)];
 
 fn means(&(_, up_mbit, rate): &Class) -> Means {
-    let [delay, serving, lag, encoding] = [200, 0, 1000, 500].map(|time| ms(time).into());
-    Means { speed: BytesPerSecond(up_mbit * 112_000), delay, serving, rate, lag, encoding }
+    let [delay, serving, lag, tail, encoding] = [200, 0, 1000, 2000, 500].map(|time| ms(time).into());
+    Means { speed: BytesPerSecond(up_mbit * 112_000), delay, serving, rate, lag, tail, encoding }
 }
 
 /// A swarm that trains 400M parameters.
@@ -38,8 +38,7 @@ impl Swarm {
     }
 
     fn plan(&self, staleness: u8) -> Option<Schedule> {
-        Planner { ladder: &self.ladder, target: self.target, staleness, tail: ms(2000), arithmetic: ms(0) }
-            .plan(&self.all)
+        Planner { ladder: &self.ladder, target: self.target, staleness, arithmetic: ms(0) }.plan(&self.all)
     }
 
     fn part(&self, class: &Class) -> Part {
@@ -141,10 +140,10 @@ proptest! {
     }
 
     #[test]
-    fn no_claim_of_a_member_upsets_the_planner(speed in 1..=u32::MAX, rate in 0.0..=f32::MAX, times in any::<[u32; 4]>()) {
+    fn no_claim_of_a_member_upsets_the_planner(speed in 1..=u32::MAX, rate in 0.0..=f32::MAX, times in any::<[u32; 5]>()) {
         let mut swarm = Swarm::new(4500, &HOMES);
-        let [delay, serving, lag, encoding] = times.map(|time| ms(time.into()).into());
-        swarm.all.push(Means { speed: BytesPerSecond(speed), delay, serving, rate, lag, encoding });
+        let [delay, serving, lag, tail, encoding] = times.map(|time| ms(time.into()).into());
+        swarm.all.push(Means { speed: BytesPerSecond(speed), delay, serving, rate, lag, tail, encoding });
         prop_assert!(swarm.plan(1).is_some());
     }
 }

@@ -319,6 +319,12 @@ impl Training {
         (batch as f32 / period.max(ms(1)).as_secs_f32(), (self.lags[0] + self.lags[1]) / 2 + period / 2, self.encoding)
     }
 
+    /// The least size of its next contribution, if it has offered one to this epoch already.
+    pub fn top_up(&self) -> Option<Samples> {
+        let batch = Samples(self.rhythm.map_or(0, |(batch, _)| batch.into()));
+        (!self.offers.is_empty()).then(|| self.accumulated(self.epoch).max(batch))
+    }
+
     pub fn offers(&self) -> &[Offer] {
         &self.offers
     }
@@ -532,6 +538,9 @@ impl Training {
             self.shares = Shares::equal(cx.charter.target, task.seats);
         }
         self.shares.dealt = task.share.unwrap_or(self.shares.dealt);
+        if !task.backlog.is_zero() {
+            self.open_times.upload(cx.now);
+        }
         if task.outlook != Outlook::Unknown {
             self.forecast_at = cx.now;
         }
@@ -541,7 +550,7 @@ impl Training {
             self.lags = [cx.since(since), self.lags[0]];
         }
         if matches!(task.outlook, Outlook::Closing | Outlook::Drafted) {
-            self.open_times.close(cx.now + task.head_start);
+            self.open_times.close(cx.now, task.head_start);
             self.unsealed.on_closing(self.epoch);
             self.cut_before_the_seal(cx, task);
         }

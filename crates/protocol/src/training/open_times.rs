@@ -10,25 +10,52 @@ use crate::types::timing::SILENCE;
 pub(crate) struct OpenTimes {
     opened_at: Option<Time>,
     last: [Option<Duration>; 2],
-    closed_at: Option<Time>,
-    /// From the last three closes to their seals.
-    tails: [Option<Duration>; 3],
+    /// From when an epoch began to close, and from when this peer's uploads ended.
+    closing: ToSeal,
+    uploaded: ToSeal,
+}
+
+/// The time from some moment of an epoch to its seal.
+#[derive(Default)]
+struct ToSeal {
+    from: Option<Time>,
+    last: [Option<Duration>; 3],
+}
+
+impl ToSeal {
+    fn seal(&mut self, now: Time) {
+        if let Some(from) = self.from.take() {
+            self.last = [Some(now - from), self.last[0], self.last[1]];
+        }
+    }
+
+    /// The median of three, which are guessed at first.
+    fn usual(&self) -> Duration {
+        let mut last = self.last.map(|time| time.unwrap_or(SILENCE));
+        last.sort_unstable();
+        last[1]
+    }
 }
 
 impl OpenTimes {
     pub fn open(&mut self, now: Time) {
-        if let Some(closed_at) = self.closed_at {
-            self.tails = [Some(now - closed_at), self.tails[0], self.tails[1]];
-        }
-        self.close(now);
-        (self.opened_at, self.closed_at) = (Some(now), None);
+        self.closing.seal(now);
+        self.uploaded.seal(now);
+        self.close(now, Duration::ZERO);
+        (self.opened_at, self.closing.from) = (Some(now), None);
     }
 
-    pub fn close(&mut self, now: Time) {
+    /// The epoch begins to close, and takes uploads for a `head_start` longer.
+    pub fn close(&mut self, now: Time, head_start: Duration) {
         if let Some(opened_at) = self.opened_at.take() {
-            self.last = [Some(now - opened_at), self.last[0]];
-            self.closed_at = Some(now);
+            self.last = [Some(now + head_start - opened_at), self.last[0]];
+            self.closing.from = Some(now);
         }
+    }
+
+    /// This peer is still uploading.
+    pub fn upload(&mut self, now: Time) {
+        self.uploaded.from = Some(now);
     }
 
     /// The shorter, since a fault can draw any one epoch out.
@@ -36,16 +63,14 @@ impl OpenTimes {
         self.last.into_iter().flatten().min().unwrap_or_default()
     }
 
-    /// The time from a close to its seal: the median of three, which are guessed at first.
-    pub fn tail(&self) -> Duration {
-        let mut tails = self.tails.map(|tail| tail.unwrap_or(SILENCE));
-        tails.sort_unstable();
-        tails[1]
+    /// The usual time from the end of this peer's uploads to the seal.
+    pub fn upload_tail(&self) -> Duration {
+        self.uploaded.usual()
     }
 
     /// In how long this epoch should be sealed, if it has closed.
     pub fn seal_in(&self, now: Time) -> Option<Duration> {
-        Some(self.closed_at? + self.tail() - now)
+        Some(self.closing.from? + self.closing.usual() - now)
     }
 
     /// How long this epoch has been open, if it still is.
@@ -69,10 +94,10 @@ mod tests {
         let (mut times, mut now) = (OpenTimes::default(), Time::default());
         times.open(now);
         let tails = [9000, 1000, 1100, 0, 1200].map(|tail_ms| {
-            times.close(now);
+            times.upload(now);
             now = now + ms(tail_ms);
             times.open(now);
-            times.tail().as_millis()
+            times.upload_tail().as_millis()
         });
         assert_eq!(tails, [3000, 3000, 1100, 1000, 1100]);
     }
@@ -82,9 +107,9 @@ mod tests {
         let mut times = OpenTimes::default();
         times.open(Time(ms(1000)));
         assert_eq!(times.usual_close_in(Time(ms(2000))), None);
-        times.close(Time(ms(15_000)));
+        times.close(Time(ms(15_000)), Duration::ZERO);
         times.open(Time(ms(20_000)));
-        times.close(Time(ms(50_000)));
+        times.close(Time(ms(50_000)), Duration::ZERO);
         times.open(Time(ms(60_000)));
         assert_eq!([61_000, 74_000].map(|at| times.usual_close_in(Time(ms(at)))), [Some(ms(13_000)), None]);
     }

@@ -22,7 +22,7 @@ const LEARNING_EXPONENT: f64 = 0.5;
 const FEW_SAMPLES: f64 = 0.5;
 /// Where there is more compute than an epoch needs, so much of the target is planned for. The rest of the tenth that an
 /// epoch may be over is for errors in the members' rates.
-pub(crate) const SURPLUS: f64 = 1.08;
+const SURPLUS: f64 = 1.08;
 /// A peer with a coarse format then computes for no less than this part of the time of one with the finest.
 const LEAST_TURN: f64 = 0.6;
 /// Each window that is tried is so many times the last.
@@ -43,6 +43,8 @@ pub struct Means {
     pub rate: f32,
     /// From a seal until it computes on that seal's state.
     pub lag: Millis,
+    /// From the end of its upload to the seal, lately.
+    pub tail: Millis,
     /// For how long a cut stops its trainer.
     pub encoding: Millis,
 }
@@ -70,8 +72,10 @@ pub struct Schedule {
     pub window: Millis,
     /// How long the epoch should take, from seal to seal.
     pub epoch: Millis,
-    /// About how much of that a trainer can compute for. Its samples in that time say how many bytes it is worth.
+    /// About how long a trainer can compute for. Its samples in that time say how many bytes it is worth.
     pub computing: Millis,
+    /// How much of that follows the uploads.
+    pub tail: Millis,
     /// For how long a peer with the finest format computes, if the epoch has no use for all the compute there is.
     pub turn: Option<Millis>,
     /// How long the round's leader has lately needed for its own share of the sums and steps, as one of the strong owners.
@@ -115,6 +119,13 @@ impl Ladder {
         self.rungs.iter().copied().find(|&(_, bytes)| bytes <= most_bytes && fits(bytes))
     }
 
+    /// The format for a top-up of so many samples. Everybody waits for it, so it has no more bytes than its part of them.
+    pub fn for_top_up(&self, planned: Format, samples: Samples) -> Format {
+        let most_bytes = self.usual_bytes * samples.0 as f64 / self.mean_samples;
+        let mut rungs = self.rungs.iter().skip_while(|(format, _)| *format != planned);
+        rungs.find(|&&(_, bytes)| bytes as f64 <= most_bytes).unwrap_or(&self.coarsest()).0
+    }
+
     /// The part of [`Schedule::turn`] that falls to a peer with this format.
     fn part_of_turn(&self, format: Format) -> f64 {
         (worth(format) / worth(self.rungs[0].0)).max(LEAST_TURN)
@@ -142,8 +153,6 @@ pub(crate) struct Planner<'a> {
     pub ladder: &'a Ladder,
     pub target: Samples,
     pub staleness: u8,
-    /// From the end of the uploads to the seal.
-    pub tail: Duration,
     /// See [`Schedule::arithmetic`].
     pub arithmetic: Duration,
 }
@@ -157,15 +166,24 @@ impl Planner<'_> {
         let times = |bytes| sample.iter().map(move |it| it.window(bytes).as_secs_f64().max(0.001));
         let shortest_s = times(self.ladder.coarsest().1).reduce(f64::min)?;
         let longest_s = times(self.ladder.rungs[0].1).reduce(f64::max)?;
+        // Quick uploads end well before the last.
+        let mut tails = Vec::from_iter(sample.iter().map(|it| it.tail));
+        tails.sort_unstable();
+        let tail_s = tails[tails.len() / 4].get().as_secs_f64();
         let windows = std::iter::successors(Some(shortest_s), |&it| (it < longest_s).then_some(it * WINDOW_STEP));
-        let tried = windows.filter_map(|window_s| self.with_window(&sample, target, window_s, all_rate));
+        let tried = windows.filter_map(|window_s| self.with_window(&sample, target, [window_s, tail_s], all_rate));
         // Of equals, the shortest.
         tried.reduce(|best, next| if next.0 > best.0 { next } else { best }).map(|(_, schedule)| schedule)
     }
 
     /// How fast the model would learn with this window, and the schedule.
-    fn with_window(&self, means: &[&Means], target: f64, window_s: f64, all_rate: f64) -> Option<(f64, Schedule)> {
-        let tail_s = self.tail.as_secs_f64();
+    fn with_window(
+        &self,
+        means: &[&Means],
+        target: f64,
+        [window_s, tail_s]: [f64; 2],
+        all_rate: f64,
+    ) -> Option<(f64, Schedule)> {
         let about_s = (f64::from(self.staleness) * (window_s + tail_s)).max(self.target.0 as f64 / all_rate);
         let upload = |means: &&Means| {
             let (rate, time_s) = (f64::from(means.rate), |bytes| means.window(bytes).as_secs_f64());
@@ -191,11 +209,9 @@ impl Planner<'_> {
         let effective = |it: &Upload| it.rate * it.worth * computing_s(it, epoch_s, turn_s.unwrap_or(f64::MAX));
         let learning = uploads.iter().map(effective).sum::<f64>().powf(LEARNING_EXPONENT) / epoch_s;
         let millis = |seconds: f64| Duration::try_from_secs_f64(seconds + 0.001).unwrap_or(Duration::MAX).into();
-        let [window, epoch, computing] = [window_s, epoch_s, about_s].map(millis);
-        Some((
-            learning,
-            Schedule { window, epoch, computing, turn: turn_s.map(millis), arithmetic: self.arithmetic.into() },
-        ))
+        let [window, epoch, computing, tail] = [window_s, epoch_s, about_s, tail_s].map(millis);
+        let (turn, arithmetic) = (turn_s.map(millis), self.arithmetic.into());
+        Some((learning, Schedule { window, epoch, computing, tail, turn, arithmetic }))
     }
 }
 

@@ -1,7 +1,5 @@
 //! What a peer tells its user. The lab's record is made of these.
 
-use std::time::Duration;
-
 use swarmstep_tensor::Hash;
 
 use crate::types::anchor::{Anchor, Voters};
@@ -147,8 +145,6 @@ pub enum Note {
         epoch: Epoch,
         /// The plan.
         schedule: Schedule,
-        /// The time that it allows from the end of the uploads to the seal.
-        tail: Duration,
     },
     /// This peer has gathered the votes that make a seal, and nobody else knows yet.
     Sealed(Seal),

@@ -47,6 +47,7 @@ use super::leading::{MAX_ENTRIES, Tenure};
 use super::past::Past;
 use super::placement::Placement;
 use crate::runtime::context::Context;
+use crate::training::quota::FORECAST_ERROR;
 use crate::transfer::{Exchange, Uplink};
 use crate::types::census::Census;
 use crate::types::hubs::MAX_LINKS;
@@ -57,7 +58,7 @@ use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
 use crate::types::receipt::Terms;
 use crate::types::roster::{MAX_ROSTER, PeerInfo};
-use crate::types::schedule::{Means, Planner, SURPLUS, Schedule};
+use crate::types::schedule::{Means, Planner, Schedule};
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, SILENCE};
@@ -189,7 +190,7 @@ impl RoundLeader {
         if self.next_schedule.is_none() && self.stage().is_some() {
             self.next_schedule = planner.plan(&self.entries.means());
             if let Some(schedule) = self.next_schedule {
-                cx.note(Note::Planned { epoch: self.parent.epoch.next().next(), schedule, tail: planner.tail });
+                cx.note(Note::Planned { epoch: self.parent.epoch.next().next(), schedule });
             }
         }
     }
@@ -291,8 +292,8 @@ impl RoundLeader {
             self.stragglers.on_open(cx.now);
         }
         // In a short window all cut at once, and nobody is left to make up for an error.
-        let surplus = if self.next_schedule.is_some() { SURPLUS } else { 1.0 };
-        let next_aim = Samples((cx.charter.target.0 as f64 * surplus) as u64);
+        let error = self.next_schedule.map_or(0.0, |it| FORECAST_ERROR.div_duration_f64(it.epoch.get()).min(0.1));
+        let next_aim = Samples((cx.charter.target.0 as f64 * (1.0 + error)) as u64);
         self.forecast.look_ahead(cx, next_aim, plan.roster.0.len(), self.entries.next_curves());
         if let Some(within) = self.outlook().within().filter(|_| self.offered() >= cx.charter.target) {
             self.deadline.start(cx.now, within);
