@@ -1,6 +1,6 @@
 """A run with local steps takes the steps of a plain reference, and its users see only the swarm's states."""
 
-import copy
+import gc
 import math
 import threading
 import time
@@ -255,13 +255,68 @@ def test_a_peer_with_gradients_of_its_own_is_refused_and_may_follow(office):
     assert len(peer.skip()) == peer.run.size
 
 
-def test_amendments_reach_the_trainers_and_an_export_is_the_swarms_state(office):
-    record = alone(office, checkpoint_every=1)
+def test_an_amended_rate_reaches_the_trainers_and_a_codec_that_is_too_coarse_is_refused(office):
+    office.init(model := network(), "[optimizer]\nlr = 0.01\nouter_lr = 1\nouter_momentum = 0\n", **KEYS)
+    record = Record(office.first(model), model)
+    amend = ["amend", "--dir", office.dir, "--peer", record.optimizer.address, "--yes"]
     with pytest.raises(AssertionError, match="two bits or more"):
-        command("amend", "--dir", office.dir, "--peer", record.optimizer.address, "--yes", "--codec", "factored")
-    record.train(2)
-    state = copy.deepcopy(record.model.state_dict())
+        command(*amend, "--codec", "factored")
+    with ThreadPoolExecutor() as pool:
+        amending = pool.submit(command, *amend, "--lr", 1e-5)
+        while record.optimizer.param_groups[0]["lr"] > 1e-5:
+            assert not amending.done() or amending.result()
+            record.train(record.optimizer.epoch + 1)
+        record.train(record.optimizer.epoch + 2)
+    states = [it["1.weight"] for it in record.states.values()]
+    assert (states[1] - states[0]).abs().mean() > 5e-3 and 0 < (states[-1] - states[-2]).abs().mean() < STEPS * 1e-5
+
+
+def test_an_export_in_mid_epoch_is_the_swarms_state_and_a_run_that_resumes_it_is_told_of_its_steps(office):
+    (record := alone(office, checkpoint_every=1)).train(2)
     next(islice(loop := record.optimizer.minimize(tokens_loss, ROWS, BATCH), 3, None))
     command("export", out := office.folder / "out.safetensors", "--dir", office.first_folder, "--newest")
-    assert all(torch.equal(it, state[name]) for name, it in load_file(out).items())
+    assert all(torch.equal(it, record.states[2][name]) for name, it in load_file(out).items())
     loop.close()
+    (recipe := office.folder / "next.toml").write_text(
+        f'name = "next"\nweights = "{out.name}"\ntarget_samples = 8\nresume = true\noptimizer.kind = "muon"\n'
+    )
+    assert "`local_steps` was 4, and is left out here" in command("init", recipe, "--dir", office.folder / "next")
+
+
+def test_a_machine_whose_gradients_are_garbage_is_left_out_though_its_steps_have_the_usual_size(office):
+    office.init(model := network(), tables(), **KEYS | {"target_samples": 96})
+    first, seals = office.first(model), []
+
+    def train(optimizer, factor):
+        def loss(model, rows):
+            mean, count = tokens_loss(model, rows)
+            return mean * factor, count
+
+        with suppress(swarmstep.StoppedError):
+            for _ in optimizer.minimize(loss, ROWS, BATCH):
+                seals.extend(optimizer.seals())
+                time.sleep(0.05)
+
+    with ThreadPoolExecutor() as pool, first, office.join("ada", first.address, network()) as ada:
+        work = [pool.submit(train, it, 1) for it in (first, ada)]
+        wait_until(lambda: any(len({it.peer for it in seal.contributions}) == 2 for seal in seals))
+        with office.join("mal", first.address, network()) as mallory:
+            work.append(pool.submit(train, mallory, 1000))
+            wait_until(lambda: any(it["kind"] == "outlying_gradients" for it in mallory.status()["warnings"]))
+    assert [it.result() for it in work] == [None] * 3
+    assert mallory.key not in {it.peer for seal in seals for it in seal.contributions}
+
+
+def test_muons_state_takes_the_room_of_the_epochs_sum(office):
+    """Counts every tensor that is alive between two batches, beside the model's own."""
+
+    def bytes_alive():
+        gc.collect()
+        tensors = (it for it in gc.get_objects() if type(it) is torch.Tensor and it.layout == torch.strided)
+        return sum({it.untyped_storage().data_ptr(): it.untyped_storage().nbytes() for it in tensors}.values())
+
+    model = nn.Sequential(nn.Embedding(16, 256), *(nn.Linear(256, 256) for _ in range(8)), nn.Linear(256, 16))
+    optimizer, before = alone(office, model, target_samples=64).optimizer, bytes_alive()
+    most = max(bytes_alive() for _ in islice(optimizer.minimize(tokens_loss, ROWS, BATCH), 11))
+    adams = sum(it.size for it in optimizer.run.tensors if optimizer.run.groups[it.group]["rule"] != "muon")
+    assert most - before == pytest.approx(4 * optimizer.run.size + 8 * adams, rel=0.05)

@@ -73,6 +73,27 @@ def test_a_volunteer_who_votes_stays_after_the_end_and_leaves_when_the_run_is_cl
     assert "Left the swarm at epoch" in ada.stdout.read() and ada.wait() == 0
 
 
+def test_a_volunteer_trains_with_local_steps_to_the_runs_end_with_the_same_command(office, materials):
+    schedule = 'schedule = { decay = "linear", decay_epochs = 4 }\nlocal_steps = 16\n'
+    (materials / "run.toml").write_text(schedule + RUN.replace("32", "128") + MODEL_JOB)
+    command("init", materials / "run.toml", "--dir", office.dir)
+    first = office.spawn(
+        COMMAND,
+        "train",
+        f"--dir={office.first_folder}",
+        "--yes",
+        "--max-monthly=none",
+        *ON_LOOPBACK,
+        stderr=subprocess.STDOUT,
+    )
+    assert any("stays until the run is closed" in line for line in first.stdout)
+    command("export", materials / "last.safetensors", "--dir", office.first_folder, "--newest")
+    model = models.build(models.configure(CONFIG))
+    model.load_state_dict(load_file(materials / "last.safetensors"))
+    rows = torch.tensor([list(TEXT.encode())[:16]])
+    assert model.eval()(input_ids=rows, labels=rows).loss < 2.5
+
+
 def test_consent_is_asked_for_the_traffic_of_the_amended_settings(office, materials):
     (materials / "run.toml").write_text('codec = "rot2-4"\n' + RUN + MODEL_JOB)
     command("init", materials / "run.toml", "--dir", office.dir)

@@ -26,7 +26,7 @@ const SHORT_EPOCH: Duration = Duration::from_secs(10);
 /// See journal/rates-for-trained-weights.md.
 pub const ADAMW_FINE_TUNING_RATE: f64 = 1e-4;
 
-/// With more trainers, local steps learn far less from the same samples. See journal/local-steps.md.
+/// From about twice as many trainers, local steps learn no more than a larger batch on the same bytes. See journal/local-steps.md.
 pub const MOST_LOCAL_TRAINERS: u64 = 16;
 /// The numbers of local steps that `init` recommends. Fewer learn more.
 const LOCAL_STEP_COUNTS: [u32; 4] = [16, 32, 64, 128];
@@ -83,21 +83,24 @@ pub fn checkpoint_interval(estimate: &Estimate) -> u64 {
 
 /// The same for a run. An epoch of local steps has the work of that many others, which should be saved as soon.
 pub fn checkpoint_interval_of(charter: &Charter, volunteers: &Volunteers) -> u64 {
-    let steps = charter.model.local_steps().map_or(1, |local| local.steps);
-    checkpoint_interval(&volunteers.estimate(charter)).div_ceil(steps.into())
+    let estimate = volunteers.estimate(charter);
+    let Some(LocalSteps { steps, .. }) = charter.model.local_steps() else { return checkpoint_interval(&estimate) };
+    // Local steps are taken where computing them takes far longer than the links do.
+    let epoch = if volunteers.samples_per_s.is_some() { estimate.epoch } else { estimate.epoch * steps };
+    let mut intervals = DEFAULT_CHECKPOINT_EVERY.div_ceil(steps.into())..MAX_CHECKPOINT_EVERY;
+    intervals.find(|&every| spares_disks(&estimate.with_epoch(epoch), every)).unwrap_or(MAX_CHECKPOINT_EVERY)
 }
 
 /// The same run with the fewest local steps that will do, if it can have them and its volunteers' caps or links call for
-/// them. Each step has the samples of one of its epochs.
+/// them. Each step has the samples of one of its epochs. It takes the volunteers' speed to tell.
 pub fn local_steps_for(charter: &Charter, volunteers: &Volunteers) -> Option<Charter> {
     let will_do = |run: &Charter, least_share: f64| {
         let estimate = volunteers.estimate(run);
-        let bytes = volunteers.trainers.map_or(estimate.mean_bytes(), |trainers| estimate.busiest_bytes(trainers));
-        volunteers.monthly_bytes.is_none_or(|budget| volunteers.monthly(&estimate, bytes) <= budget)
+        volunteers.monthly_bytes.is_none_or(|budget| volunteers.monthly(&estimate, estimate.mean_bytes()) <= budget)
             && volunteers.computing_share(run).is_none_or(|share| share >= least_share)
     };
     let can_have_them = charter.model.local_steps().is_none() && charter.clauses.listed_buffers.is_empty();
-    if !can_have_them || will_do(charter, LOW_COMPUTING_SHARE) {
+    if !can_have_them || volunteers.samples_per_s.is_none() || will_do(charter, LOW_COMPUTING_SHARE) {
         return None;
     }
     let with = |steps: u32| {
@@ -109,9 +112,7 @@ pub fn local_steps_for(charter: &Charter, volunteers: &Volunteers) -> Option<Cha
         has_rows.then(|| Charter { checkpoint_every: checkpoint_interval_of(&run, volunteers), ..run })
     };
     let mut runs = LOCAL_STEP_COUNTS.into_iter().filter_map(with);
-    // Without their speed, nothing tells one count from another.
-    let is_enough = |run: &Charter| volunteers.samples_per_s.is_none() || will_do(run, HIGH_COMPUTING_SHARE);
-    runs.clone().find(is_enough).or(runs.next_back())
+    runs.clone().find(|run| will_do(run, HIGH_COMPUTING_SHARE)).or(runs.next_back())
 }
 
 pub(crate) fn spares_disks(estimate: &Estimate, checkpoint_every: u64) -> bool {

@@ -118,6 +118,10 @@ impl Estimate {
         }
     }
 
+    pub(crate) fn with_epoch(self, epoch: Duration) -> Self {
+        Self { epoch, ..self }
+    }
+
     /// Up and down together, for the mean volunteer. Between them, peers also receive every contribution and send
     /// every update.
     pub fn mean_bytes(&self) -> u64 {

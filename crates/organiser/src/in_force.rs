@@ -39,7 +39,7 @@ impl InForce {
         Self {
             is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty() || !amendments.is_whole(),
             lacks_amendments: !amendments.is_whole(),
-            keys: keys(settings),
+            keys: keys(settings).into_iter().chain([local_steps(charter)]).collect(),
             rates: firsts.into_iter().map(|(group, name)| (name.clone(), rate(group))).collect(),
             pending,
         }
@@ -52,7 +52,8 @@ impl InForce {
 
     /// What a run with this charter would do differently, in words.
     pub fn differences(&self, charter: &Charter) -> Vec<String> {
-        let (ours, model) = (keys(Settings::of(charter)), &charter.model);
+        let (mut ours, model) = (keys(Settings::of(charter)), &charter.model);
+        ours.extend([local_steps(charter)]);
         let show = |value: &Value| if value.is_null() { "left out".into() } else { value.to_string() };
         let tell = |what: String, then: &Value, now: &Value| {
             (!are_same(then, now)).then(|| format!("{what} was {}, and is {} here", show(then), show(now)))
@@ -89,6 +90,11 @@ fn keys(settings: Settings) -> BTreeMap<String, Value> {
         ("loss_tolerance", json!(loss_tolerance)),
     ];
     keys.map(|(key, value)| (key.into(), value)).into()
+}
+
+/// No amendment changes it, but it says how many steps each of the schedule's epochs has.
+fn local_steps(charter: &Charter) -> (String, Value) {
+    ("local_steps".into(), json!(charter.model.local_steps().map(|local| local.steps)))
 }
 
 /// Some rates are kept as shares of the peak, so they may differ by a rounding from the numbers that gave them.

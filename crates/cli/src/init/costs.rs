@@ -71,8 +71,8 @@ pub(super) fn describe(
             writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
         }
     }
-    local_steps(out, charter, other.as_ref().unwrap_or(charter), volunteers)?;
-    if let Some(budget) = volunteers.monthly_bytes {
+    let has_advised = local_steps(out, charter, other.as_ref().unwrap_or(charter), volunteers)?;
+    if let Some(budget) = volunteers.monthly_bytes.filter(|_| !has_advised) {
         writeln!(out, "\nTo keep the mean volunteer within {} a month, {}:", size(budget), hours(volunteers))?;
         for codec in codecs_to_consider(&charter.model).into_iter().filter(|&codec| codec != charter.codec) {
             fit(out, &format!("codec {codec}"), &Charter { codec, ..charter.clone() }, volunteers)?;
@@ -113,38 +113,41 @@ fn worth(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io
     }
 }
 
-/// Says whether they would help the `best` run that has none.
-fn local_steps(out: &mut impl Write, charter: &Charter, best: &Charter, volunteers: &Volunteers) -> io::Result<()> {
-    let too_many = volunteers.trainers.filter(|&trainers| trainers > MOST_LOCAL_TRAINERS);
-    let price = "learn far less from each sample (docs/local-steps.md)";
-    if let (Some(trainers), Some(_)) = (too_many, charter.model.local_steps()) {
-        return writeln!(out, "Note: local steps suit up to {MOST_LOCAL_TRAINERS} trainers. {trainers} {price}.");
-    }
-    let Some(run) = local_steps_for(best, volunteers) else {
-        let is_unasked = volunteers.monthly_bytes.is_none() && volunteers.samples_per_s.is_none() && too_many.is_none();
-        if is_unasked && charter.model.local_steps().is_none() && recommends_owners(&charter.model) {
-            writeln!(
-                out,
-                "\nA club with data caps may need `local_steps`. Describe it under [volunteers] to be told."
-            )?;
+/// Says whether they would help the `best` run that has none, and gives whether it has recommended them.
+fn local_steps(out: &mut impl Write, charter: &Charter, best: &Charter, volunteers: &Volunteers) -> io::Result<bool> {
+    let (has_them, run) = (charter.model.local_steps().is_some(), local_steps_for(best, volunteers));
+    let few = format!("up to {MOST_LOCAL_TRAINERS} trainers");
+    if let Some(trainers) = volunteers.trainers.filter(|&trainers| trainers > MOST_LOCAL_TRAINERS) {
+        if has_them || run.is_some() {
+            writeln!(out, "\nNote: local steps suit {few}. With {trainers} they learn far less from each sample, and")?;
+            writeln!(out, "from about 32 no more than a larger `target_samples` does on the same traffic.")?;
         }
-        return Ok(());
+        return Ok(false);
+    }
+    let Some(run) = run else {
+        let may_need_them = volunteers.monthly_bytes.is_some() || recommends_owners(&charter.model);
+        if !has_them && may_need_them && volunteers.samples_per_s.is_none() {
+            writeln!(out, "\nWith {few}, `local_steps` saves most of that traffic. To be told how many, give")?;
+            writeln!(out, "`samples_per_s`, `monthly_gb`, `hours_per_day` and `trainers` under [volunteers].")?;
+        }
+        return Ok(false);
     };
     let (steps, target) = (run.target.0 / best.target.0, run.target.0);
-    match too_many {
-        Some(trainers) => writeln!(out, "\nLocal steps would spare these links, but {trainers} trainers {price}.")?,
-        None => writeln!(
-            out,
-            "\nFor these caps and links, local steps are recommended, with up to {MOST_LOCAL_TRAINERS} trainers."
-        )?,
-    }
+    writeln!(out, "\nFor these caps and links, local steps are recommended, with {few}.")?;
     writeln!(out, "With `local_steps = {steps}` and `target_samples = {target}`, expect:")?;
     estimate(out, &run, volunteers)?;
+    if volunteers.least_computing_s(&run) > volunteers.samples_per_s.map_or(0.0, |speed| target as f64 / speed) {
+        writeln!(out, "That is still over `monthly_gb`. A larger `target_samples` moves less.")?;
+    }
     writeln!(
         out,
-        "Divide the epochs under [schedule] by {steps}, and leave out `staleness`, `codec` and `checkpoint_every`."
+        "Divide the epochs under [schedule] by {steps}. Leave out `staleness`, `codec` and `checkpoint_every`."
     )?;
-    writeln!(out, "They need `kind` to be \"muon\" or \"adamw\". These figures are Muon's.")
+    writeln!(
+        out,
+        "They need `kind` to be \"muon\" or \"adamw\", and these figures are Muon's. See docs/local-steps.md."
+    )?;
+    Ok(true)
 }
 
 fn hours(volunteers: &Volunteers) -> String {
@@ -159,6 +162,7 @@ fn estimate(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) ->
     let (state, own, mean) = (size(estimate.state_bytes), size(own), size(mean));
     let memory = size(memory_bytes(charter, USUAL_OWNERS));
     let (writes, every) = (size(daily_writes(charter, volunteers)), charter.checkpoint_every);
+    let every = if every == 1 { "epoch".into() } else { format!("{every} epochs") };
     let computing = match charter.staleness.epochs() {
         _ if volunteers.samples_per_s.is_some() => "with the time that volunteers need to compute its samples",
         0 => "plus the time that volunteers need to compute its samples",
@@ -171,7 +175,7 @@ fn estimate(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) ->
   {memory} of memory for the busiest peers, on top of what training the model takes
   {mean} an epoch, up and down together, for the mean volunteer: at least {own} for a trainer, far more on fibre
   {mean_monthly} a month at that pace {hours} (at least {own_monthly}), and less if epochs are slower
-  {writes} a day written to the disks that hold the checkpoints, which are made every {every} epochs"
+  {writes} a day written to the disks that hold the checkpoints, which are made every {every}"
     )?;
     if volunteers.hours_per_day.is_some_and(|hours| hours < 24.0) {
         writeln!(out, "  the month counts fetching the state once a day, and serving it once")?;
@@ -292,15 +296,14 @@ mod tests {
             said(with_owners(&adamw(95)), 100, volunteers)
         };
         let capped = with(Some(1000), 1500.0, 12);
-        assert!(
-            capped.contains("are recommended") && capped.contains("`local_steps = 32` and `target_samples = 1048576`"),
-            "{capped}"
-        );
-        assert!(with(Some(400), 1500.0, 12).contains("`local_steps = 128`"));
+        assert!(capped.contains("`local_steps = 16` and `target_samples = 524288`"), "{capped}");
+        assert!(!capped.contains("needs target_samples") && !capped.contains("still over"), "{capped}");
+        assert!(with(Some(200), 1500.0, 12).contains("`local_steps = 64`"));
+        assert!(with(Some(100), 1500.0, 12).contains("still over"));
         assert!(with(None, 10_000.0, 12).contains("are recommended"));
         assert!(!with(None, 1500.0, 12).contains("local_steps") && !with(Some(1000), 10.0, 12).contains("local_steps"));
         let crowd = with(Some(1000), 1500.0, 100);
-        assert!(!crowd.contains("are recommended") && crowd.contains("100 trainers learn far less"), "{crowd}");
+        assert!(!crowd.contains("are recommended") && crowd.contains("With 100 they learn far less"), "{crowd}");
     }
 
     #[test]
@@ -310,7 +313,12 @@ mod tests {
             said(
                 adamw(95),
                 10,
-                Volunteers { monthly_bytes: Some(10_u64.pow(12)), samples_per_s, ..Volunteers::default() },
+                Volunteers {
+                    monthly_bytes: Some(10_u64.pow(12)),
+                    samples_per_s,
+                    trainers: Some(800),
+                    hours_per_day: None,
+                },
             )
         };
         assert!(with(None).ends_with("compute in 1582 s\n"), "{}", with(None));
