@@ -39,10 +39,12 @@ def fix_the_pace(monkeypatch):
     monkeypatch.setattr(pace.Pace, "each", property(lambda _: STEP_ROWS, lambda *_: None), raising=False)
     learn = local_steps.LocalSteps._learn
 
-    def recorded(*arguments):
+    def recorded(steps, *arguments):
         record, tag, rows = _latest.batch
+        if steps._is_just_cut:
+            record.before_last_cut[tag] = {row for batch in record.batches[tag] for row in batch}
         record.batches.setdefault(tag, []).append(rows)
-        return learn(*arguments)
+        return learn(steps, *arguments)
 
     monkeypatch.setattr(local_steps.LocalSteps, "_learn", recorded)
 
@@ -54,6 +56,8 @@ class Record:
     optimizer: object
     model: nn.Module
     batches: dict = field(default_factory=dict)
+    before_last_cut: dict = field(default_factory=dict)
+    """The rows up to the last cut that another batch has followed."""
     states: dict = field(default_factory=dict)
     seals: dict = field(default_factory=dict)
 
@@ -147,8 +151,9 @@ class Reference:
                     found.append(({name: state[name] - position[name] for name in self.groups}, weight))
                     # Muon has taken in the batches that wait for a step. Adam has not.
                     kept = {n: (firsts if it["rule"] == "muon" else self.firsts)[n] for n, it in self.groups.items()}
-                    is_whole = set().union(*sealed) == {row for batch in seen for row in batch}
-        if seen and not (found and is_whole):
+        # A peer has moments for two points of its path, and knows only of the seal whose state it is given.
+        points = {row for batch in seen for row in batch}, self.record.before_last_cut.get(tag)
+        if seen and not (set().union(*sealed) in points and tag in self.record.states):
             kept = dict.fromkeys(self.groups, (0.0, 0))
         self.firsts = kept
         assert len(found) == len(sealed), "a seal names rows that the peer did not learn from"
