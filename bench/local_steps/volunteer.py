@@ -1,4 +1,4 @@
-"""One volunteer of bench.local_steps.swarm: the example's GPT at a set speed. It prints what it sees as lines of JSON."""
+"""One volunteer of bench.local_steps.swarm, at a set speed. It prints what it sees as lines of JSON."""
 
 import argparse
 import json

@@ -296,7 +296,7 @@ mod tests {
             said(with_owners(&adamw(95)), 100, volunteers)
         };
         let capped = with(Some(1000), 1500.0, 12);
-        assert!(capped.contains("`local_steps = 16` and `target_samples = 524288`"), "{capped}");
+        assert!(capped.contains("`local_steps = 32` and `target_samples = 1048576`"), "{capped}");
         assert!(!capped.contains("needs target_samples") && !capped.contains("still over"), "{capped}");
         assert!(with(Some(200), 1500.0, 12).contains("`local_steps = 64`"));
         assert!(with(Some(100), 1500.0, 12).contains("still over"));
