@@ -8,7 +8,7 @@ use libp2p::identity::ed25519;
 use noq::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::ring;
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
@@ -33,7 +33,9 @@ pub(super) fn configs(identity: &Identity) -> (Guarded<QuicClientConfig>, Guarde
         deprecated,
         reason = "it has no post-quantum key exchange, and nor has Noise, to which a dial can fall back"
     )]
-    let provider = Arc::new(ring::default_provider());
+    let provider = ring::default_provider();
+    // As with Noise. A server that is offered P-384 insists on it, which costs many times as much.
+    let provider = Arc::new(CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..provider });
     let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("ring has TLS 1.3")
