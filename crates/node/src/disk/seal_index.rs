@@ -3,19 +3,22 @@
 use std::collections::HashMap;
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use swarmstep_protocol::{Epoch, UncheckedSeal};
 use swarmstep_tensor::Hash;
 
-use super::seal_log::{KEEP_ALL_FILE, OLDER_SEALS_FILE, SEALS_FILE, next_record, read_record};
+use super::seal_log::{HEADER_BYTES, KEEP_ALL_FILE, OLDER_SEALS_FILE, SEALS_FILE, next_record, read_record};
 
 /// What a peer that does not keep all seals fetches of them in one life: those of thousands of epochs in a small swarm.
 const MOST_FETCHED_BYTES: u64 = 16_000_000;
 /// So many gaps are tried in turn. Nobody may have the seals of some.
 const MAX_GAPS: usize = 64;
+
+/// Where a record's header begins, doubled, and one more if it is in the older file.
+#[derive(Clone, Copy)]
+struct Place(u64);
 
 pub(crate) struct SealIndex {
     folder: PathBuf,
@@ -24,8 +27,8 @@ pub(crate) struct SealIndex {
     read_to: Option<u64>,
     /// The length and the time of the older file, which change when the newer is put aside.
     older: Option<(u64, Option<SystemTime>)>,
-    /// The file and the record of each seal.
-    places: HashMap<Hash, (&'static str, Range<u64>)>,
+    /// Each seal's record, by the start of its hash. This grows with the log, so it is kept small.
+    places: HashMap<u64, Place>,
     /// The parents that are not there, each with its child's epoch.
     lacked: HashMap<Hash, Epoch>,
     first_epoch: Option<Epoch>,
@@ -79,11 +82,12 @@ impl SealIndex {
             read_to = record.end;
             for seal in &seals {
                 let (hash, (epoch, parent)) = (seal.proposal.hash(), seal.proposal.epoch_and_parent());
-                self.places.insert(hash, (name, record.clone()));
+                self.places
+                    .insert(hash.prefix(), Place(2 * (record.start - HEADER_BYTES) + u64::from(name != SEALS_FILE)));
                 if self.lacked.remove(&hash).is_some() {
                     self.fetched_bytes += (record.end - record.start) / seals.len() as u64;
                 }
-                if parent != self.genesis && !self.places.contains_key(&parent) {
+                if parent != self.genesis && !self.places.contains_key(&parent.prefix()) {
                     self.lacked.insert(parent, epoch);
                 }
                 self.first_epoch = Some(self.first_epoch.map_or(epoch, |first| first.min(epoch)));
@@ -104,8 +108,11 @@ impl SealIndex {
 
     /// The seal with this hash, if it can be read.
     pub(crate) fn find(&self, hash: Hash) -> Option<UncheckedSeal> {
-        let (name, record) = self.places.get(&hash)?;
-        let seals = read_record(&mut File::open(self.folder.join(name)).ok()?, record).ok()??;
+        let Place(place) = *self.places.get(&hash.prefix())?;
+        let mut file = File::open(self.folder.join(if place % 2 == 0 { SEALS_FILE } else { OLDER_SEALS_FILE })).ok()?;
+        let rest = place / 2..file.metadata().ok()?.len();
+        let record = next_record(&mut file, rest).ok()??;
+        let seals = read_record(&mut file, &record).ok()??;
         seals.into_iter().find(|seal| seal.proposal.hash() == hash)
     }
 }

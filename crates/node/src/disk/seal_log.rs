@@ -23,7 +23,7 @@ pub(super) const KEEP_ALL_FILE: &str = "keep-all-seals";
 const LONG_RECORD_FILE: &str = "long-seal";
 /// Over a thousand seals of a swarm of 800.
 const FULL_BYTES: u64 = 256_000_000;
-const HEADER_BYTES: u64 = 8;
+pub(super) const HEADER_BYTES: u64 = 8;
 
 pub(crate) struct SealLog {
     path: PathBuf,

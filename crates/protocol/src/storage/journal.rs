@@ -178,10 +178,11 @@ impl Checkpoints {
     /// Those before the newest that is verified do not.
     pub(super) fn bases_beyond(&self, floor: Rank, tip: &Seal) -> Vec<Rank> {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
-        let ours = || self.stored.iter().filter(|(_, it)| self.is_base_of(&it.seal, tip));
-        let verified = ours().rfind(|(_, it)| it.condition == Condition::Verified).map(|(rank, _)| rank);
+        let mut ours = self.stored.iter().filter(|(_, it)| self.is_base_of(&it.seal, tip));
+        let verified = ours.rfind(|(_, it)| it.condition == Condition::Verified).map(|(rank, _)| rank);
         let end = |base| self.journal.after(base).filter(|seal| is_ours(seal)).last().unwrap_or(base).rank();
-        let bases = ours().filter(|(rank, it)| Some(*rank) >= verified && end(&it.seal) > floor);
+        let later = self.stored.iter().filter(|(rank, _)| Some(*rank) >= verified);
+        let bases = later.filter(|(_, it)| self.is_base_of(&it.seal, tip) && end(&it.seal) > floor);
         bases.map(|(&rank, _)| rank).collect()
     }
 

@@ -40,9 +40,7 @@ use self::scrub::Checks;
 use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
 pub use self::wear::MAX_DAILY_WRITES;
 use self::wear::Wear;
-#[cfg(test)]
-use crate::format::checkpoint_record::Record;
-use crate::format::checkpoint_record::Records;
+use crate::format::checkpoint_record::{Record, Records};
 use crate::replica::{Held, Replica, reach};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
@@ -51,7 +49,7 @@ use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::types::ids::{Contact, Epoch, RoundId};
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
-use crate::types::seal::{Seal, UncheckedSeal};
+use crate::types::seal::{Foldable, Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::wire::action::{Action, JobId, Work};
 use crate::wire::note::{Note, Refusal};
@@ -69,7 +67,8 @@ enum Condition {
 }
 
 struct Stored {
-    seal: Seal,
+    /// It is folded once a later checkpoint has been saved, since a thousand such may be kept.
+    seal: Foldable,
     checkpoint: bool,
     condition: Condition,
 }
@@ -79,7 +78,7 @@ impl Stored {
     /// from the others. Or else the run has halted on it, and a holder that signs for it then has a record.
     fn is_savable(&self, records: &Records) -> bool {
         let record = records.get(&self.seal.hash());
-        self.checkpoint && (has_holders(&self.seal) || record.is_some_and(|it| !it.is_reservation()))
+        self.checkpoint && (record.is_some_and(|it| !it.is_reservation()) || has_holders(&self.seal))
     }
 
     fn is_held(&self, records: &Records) -> bool {
@@ -135,11 +134,12 @@ impl Checkpoints {
         let mut stored = BTreeMap::new();
         for StoredState { seal, checkpoint } in found {
             if let Some(seal) = check_found(cx, seal) {
-                stored.insert(seal.rank(), Stored { seal, checkpoint, condition: Condition::Unread });
+                stored.insert(seal.rank(), Stored { seal: seal.into(), checkpoint, condition: Condition::Unread });
             }
         }
         let updates: Vec<_> = updates.into_iter().filter_map(|seal| check_found(cx, seal)).collect();
-        let last_found = stored.values().map(|it| &it.seal).chain(&updates).max_by_key(|seal| seal.epoch).cloned();
+        let last_found =
+            stored.values().map(|it| it.seal.whole()).chain(&updates).max_by_key(|seal| seal.epoch).cloned();
         let journal = Journal::of(updates.into_iter());
         Self { resume: Resume::new(!stored.is_empty()), stored, journal, last_found, history_bytes, ..Self::default() }
     }
@@ -199,12 +199,16 @@ impl Checkpoints {
 
     /// The seal of a state that is on the disk. Whoever loads it must verify it.
     pub fn seal_of(&self, rank: Rank) -> Option<&Seal> {
-        self.stored.get(&rank).filter(|it| !matches!(it.condition, Condition::Writing(_))).map(|stored| &stored.seal)
+        self.written(rank).map(|stored| stored.seal.whole())
+    }
+
+    fn written(&self, rank: Rank) -> Option<&Stored> {
+        self.stored.get(&rank).filter(|it| !matches!(it.condition, Condition::Writing(_)))
     }
 
     /// The states on the disk, oldest first, whether or not they have been verified in this life.
     pub fn on_disk(&self) -> impl DoubleEndedIterator<Item = Rank> {
-        self.stored.keys().copied().filter(|&rank| self.seal_of(rank).is_some())
+        self.stored.keys().copied().filter(|&rank| self.written(rank).is_some())
     }
 
     /// Gives up a state that did not read back as its seal says. A holder then stores anew what it has in memory.
@@ -230,7 +234,9 @@ impl Checkpoints {
             let job = cx.run(Work::Store { seal: seal.clone(), state: state.clone(), checkpoint });
             let condition = Condition::Writing(job);
             self.stride.on_begun(job);
-            if let Some(old) = self.stored.insert(seal.rank(), Stored { seal: seal.clone(), checkpoint, condition }) {
+            if let Some(old) =
+                self.stored.insert(seal.rank(), Stored { seal: seal.clone().into(), checkpoint, condition })
+            {
                 self.checks.rewritten.entry(seal.rank()).or_insert(old.checkpoint);
             }
             self.checks.clear(seal.rank());
@@ -302,6 +308,8 @@ impl Checkpoints {
             if is_full || reach(cx) > 0 && self.is_in_touch {
                 self.delete_spent_bases(cx);
             }
+            let is_old = |it: &&mut Stored| self.records.get(&it.seal.hash()) == Some(&Record::Superseded);
+            self.stored.values_mut().filter(is_old).for_each(|it| it.seal.fold());
         }
         self.relieve(cx, replica.tip(), plan);
         self.advance_checks(cx, replica.tip());
@@ -370,7 +378,7 @@ impl Checkpoints {
 
     /// Nothing is deleted while it is written, cannot be read, or is reserved.
     fn can_delete(&self, rank: Rank) -> bool {
-        self.seal_of(rank).is_some() && !self.checks.retry_of(rank).has_failed() && !self.is_reserved(rank)
+        self.written(rank).is_some() && !self.checks.retry_of(rank).has_failed() && !self.is_reserved(rank)
     }
 
     fn delete(&mut self, cx: &mut Context, which: impl Fn(&Context, &Stored) -> bool) {
@@ -381,7 +389,7 @@ impl Checkpoints {
             let is_twin = |other: &Stored| {
                 other.checkpoint
                     && !matches!(other.condition, Condition::Writing(_))
-                    && (other.seal.epoch, other.seal.state_root()) == (name.rank.epoch, name.state)
+                    && (other.seal.rank().epoch, other.seal.state_root()) == (name.rank.epoch, name.state)
             };
             if was_checkpoint && !self.stored.values().any(is_twin) {
                 cx.note(Note::Dropped { epoch: name.rank.epoch, state: name.state });

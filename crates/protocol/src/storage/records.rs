@@ -9,7 +9,7 @@ use crate::runtime::context::Context;
 use crate::types::anchor::{AnchorBody, AnchorLog, Tier};
 use crate::types::branch::{Checkpoint, Rank};
 use crate::types::plan::Plan;
-use crate::types::seal::Seal;
+use crate::types::seal::{Foldable, Seal};
 use crate::wire::note::Note;
 
 /// Where a peer is.
@@ -34,10 +34,13 @@ impl Record {
     }
 
     /// What is known of `seal` once the log and the peer are where they are now.
-    fn next(self, seal: &Seal, log: &AnchorLog, &Outlook { tip, plan, pinned, backed }: &Outlook) -> Self {
+    fn next(self, seal: &Foldable, log: &AnchorLog, &Outlook { tip, plan, pinned, backed }: &Outlook) -> Self {
         let (anchor, name, order) = (log.newest(), seal.checkpoint(), log.first());
         if [Some(anchor.floor), log.saved(), pinned].contains(&Some(name)) {
             return Self::MaybeSaved;
+        }
+        if self == Self::Superseded {
+            return self;
         }
         let in_tip = if tip.disowns(seal) { Some(false) } else { tip.descent_from(&name) };
         let is_before_floor = || {
@@ -69,7 +72,6 @@ impl Record {
             _ => in_tip == Some(false) && seal.descent_from(&tip.checkpoint()) != Some(true),
         };
         match self {
-            Self::Superseded => self,
             _ if log.saved() == Some(anchor.floor) && is_before_floor() => Self::Superseded,
             Self::SetAside if backed && in_tip == Some(true) => Self::MaybeSaved,
             Self::SetAside | Self::Undone | Self::Spare => self,
@@ -120,11 +122,12 @@ impl Checkpoints {
                 continue;
             }
             // A run can halt just after a checkpoint that too few peers made, and no later one makes up for that.
-            let is_last = outlook.tip.halt().is_some() && outlook.tip.closed == seal.closed && cx.charter.speaks_3002();
+            let is_last =
+                outlook.tip.halt().is_some() && outlook.tip.closed == seal.rank().closed && cx.charter.speaks_3002();
             let was_last = before.get(&seal.hash()).is_some_and(|it| !it.is_reservation())
                 || cx.anchors.saved() == Some(seal.checkpoint());
             // The state at which a peer left off can be a copy of a checkpoint too.
-            if !(has_holders(seal) || is_last || was_last) || !(*checkpoint || seal.is_checkpoint()) {
+            if !(was_last || is_last || has_holders(seal)) || !(*checkpoint || seal.is_checkpoint()) {
                 continue;
             }
             let is_new = matches!(condition, Condition::Writing(_)) || !checkpoint;

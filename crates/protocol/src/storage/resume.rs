@@ -229,7 +229,7 @@ impl Checkpoints {
         let bases = self.stored.values().filter(|it| looks && !matches!(it.condition, Condition::Writing(_)));
         let ends = bases.flat_map(|base| {
             let replayed = self.journal.after(&base.seal).filter(|end| is_worth_it(cx, replica, end));
-            replayed.chain([&base.seal]).map(move |end| (&base.seal, end))
+            replayed.chain([base.seal.whole()]).map(move |end| (base.seal.whole(), end))
         });
         let ends = ends.filter(|(_, end)| needs || !lacks_backed(end) && is_newest(cx, replica, end));
         let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));

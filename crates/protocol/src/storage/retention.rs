@@ -7,7 +7,7 @@ use crate::format::checkpoint_record::Record;
 use crate::runtime::context::Context;
 use crate::types::anchor::{AnchorBody, Tier};
 use crate::types::branch::{Checkpoint, Rank};
-use crate::types::seal::Seal;
+use crate::types::seal::{Foldable, Seal};
 use crate::wire::message::Report;
 
 /// Checkpoints pile up while no quorum backs a peer, since it may then delete none. It stores no more than so many beyond
@@ -130,8 +130,9 @@ impl Checkpoints {
         kept.extend(pinned.map(|pinned| pinned.rank).into_iter().chain(self.journal.base().filter(|_| holds)));
         kept.extend(&self.lent);
         // Two branches that halt by a skip each make a checkpoint of one state. The other's file is a copy of what is saved.
-        let is_twin =
-            |seal: &&Seal| (seal.epoch, seal.state_root()) == (anchor.body.floor.rank.epoch, anchor.body.floor.state);
+        let is_twin = |seal: &&Foldable| {
+            (seal.rank().epoch, seal.state_root()) == (anchor.body.floor.rank.epoch, anchor.body.floor.state)
+        };
         kept.extend(
             self.stored
                 .values()
@@ -169,10 +170,10 @@ impl Checkpoints {
             return;
         }
         let is_spent = |Stored { seal, checkpoint, .. }: &Stored| {
-            let is_passed = seal.rank() < floor && self.journal.after(seal).all(|update| update.rank() <= floor);
+            let is_passed = || seal.rank() < floor && self.journal.after(seal).all(|update| update.rank() <= floor);
             let is_used = self.journal.base() == Some(seal.rank()) || self.lent.contains(&seal.rank());
             !checkpoint
-                && is_passed
+                && is_passed()
                 && !is_used
                 && !self.may_have_been_saved(seal.rank())
                 && !self.is_in_doubt(seal.rank())

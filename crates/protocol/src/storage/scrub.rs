@@ -198,7 +198,11 @@ impl Checkpoints {
     ) {
         for StoredState { seal, checkpoint } in states {
             if let Some(seal) = check_found(cx, seal) {
-                self.stored.entry(seal.rank()).or_insert(Stored { seal, checkpoint, condition: Condition::Unread });
+                self.stored.entry(seal.rank()).or_insert(Stored {
+                    seal: seal.into(),
+                    checkpoint,
+                    condition: Condition::Unread,
+                });
             }
         }
         self.journal.add_found(updates.into_iter().filter_map(|seal| check_found(cx, seal)));

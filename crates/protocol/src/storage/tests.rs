@@ -20,8 +20,9 @@ fn history(epochs: u64) -> Vec<Seal> {
 }
 
 fn holding<'a>(seals: impl IntoIterator<Item = &'a Seal>, past_states: u64) -> Checkpoints {
-    let stored =
-        |seal: &Seal| (seal.rank(), Stored { seal: seal.clone(), checkpoint: true, condition: Condition::Verified });
+    let stored = |seal: &Seal| {
+        (seal.rank(), Stored { seal: seal.clone().into(), checkpoint: true, condition: Condition::Verified })
+    };
     let history_bytes = past_states * CHARTER.state_bytes();
     let stored: BTreeMap<Rank, Stored> = seals.into_iter().map(stored).collect();
     let savable = stored.iter().filter(|(_, it)| has_holders(&it.seal));
@@ -132,6 +133,22 @@ fn three_rollback_targets_stay_spread_over_the_runs_life_as_it_grows() {
             assert!(kept.len() == 4 && now - kept[0] >= now / 4 && is_spread, "{kept:?}");
         }
     }
+}
+
+#[test]
+fn the_seals_of_older_checkpoints_stay_folded_and_are_the_same_when_they_are_wanted() {
+    let seals = history(500);
+    let (mut cx, mut checkpoints) = (anchored(&[], 3), holding([], 100));
+    for floor in seals.iter().step_by(10).skip(1) {
+        checkpoints.stored.append(&mut holding([floor], 0).stored);
+        save(&mut cx, floor, 3);
+        (0..2).for_each(|_| follow(&mut checkpoints, &mut cx, floor));
+        checkpoints.listed(&cx, floor);
+        checkpoints.synced(floor);
+    }
+    assert_eq!(checkpoints.stored.values().filter(|it| it.seal.is_folded()).count(), 49);
+    let (old, again) = (&seals[20], checkpoints.seal_of(seals[20].rank()).unwrap());
+    assert_eq!((again.hash(), again.update_root(), again.is_checkpoint()), (old.hash(), old.update_root(), true));
 }
 
 /// The holder is backed on `tip`.
@@ -348,7 +365,7 @@ fn a_holder_keeps_no_branch_that_it_has_left_for_a_longer_one_once_it_has_stored
     // Each branch is longer than the one before.
     let ends = [1, 2, 3, 4].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
     for end in &ends {
-        let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
+        let base = Stored { seal: end.clone().into(), checkpoint: false, condition: Condition::Verified };
         checkpoints.stored.insert(end.rank(), base);
         let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
         replica.resume(&mut cx, end.clone(), chunks(-1.0).into());

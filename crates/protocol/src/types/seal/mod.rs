@@ -5,6 +5,7 @@
 
 mod ancestry;
 mod course;
+mod foldable;
 mod leases;
 mod packed;
 
@@ -18,6 +19,7 @@ use swarmstep_tensor::Hash;
 
 pub use self::ancestry::Ancestry;
 pub use self::course::{Course, Onset};
+pub(crate) use self::foldable::Foldable;
 pub use self::leases::Leases;
 pub(crate) use self::leases::{LeaseTerms, seats_by_key};
 use self::packed::Changes;
@@ -190,6 +192,7 @@ struct Shared {
     packed: [OnceLock<Arc<Changes>>; 2],
 }
 
+#[derive(Clone)]
 struct Facts {
     state: Hash,
     update: Option<(Hash, Manifest)>,
