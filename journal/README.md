@@ -32,6 +32,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
 | [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
+| [overload](overload.md) | one clock that slows while a peer is behind, what is shed first, and the memory that grew with each epoch |
 | [collapsing-links](collapsing-links.md) | owners that die, freeze or slow down in mid-round |
 | [simpler-rules](simpler-rules.md) | three general rules that lost to the special cases that they would have replaced |
 | [reasons](reasons.md) | restarts, changes of leader and sent chunks give their reasons, and how often each fires |

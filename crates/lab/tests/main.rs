@@ -21,6 +21,7 @@ mod nights;
 mod old_disks;
 mod one_history;
 mod only_way_in;
+mod overload;
 mod patches;
 mod pinned;
 mod punching;

@@ -3,8 +3,10 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-/// For a dial and its handshake together, and again for the hello.
+/// For TCP's answer to a dial, for a caller's handshake, and again for its hello.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// For the rest of a dial. Somebody is there, perhaps with a crowd of callers, and to dial again would only add to that.
+pub const ANSWERED_TIMEOUT: Duration = Duration::from_secs(20);
 /// A peer to which nothing has been sent, and from which nothing has come, for this long is hung up on.
 pub const IDLE_SECONDS: u32 = 90;
 /// How long a greeting may go without a sign of life.
@@ -33,3 +35,25 @@ pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 pub const REFRESH_EVERY: Duration = Duration::from_secs(600);
 /// A peer fills its table at a random moment within this many seconds of its start.
 pub const OPENING_SECONDS: u32 = 20;
+
+/// How many [tries](swarmstep_protocol::Action::Try) may go on to a handshake once they are answered.
+///
+/// When a cut heals, all that each peer has under way are answered together, and a few are as good as all.
+#[derive(Default)]
+pub struct TryRation {
+    since: Duration,
+    taken: u32,
+}
+
+impl TryRation {
+    const PER_SECOND: u32 = 6;
+
+    /// Takes one, if one is left in this second, which lasts longer by the peer's `stretch`.
+    pub fn take(&mut self, now: Duration, stretch: f64) -> bool {
+        if (now - self.since).as_secs_f64() >= stretch {
+            *self = Self { since: now, taken: 0 };
+        }
+        self.taken += 1;
+        self.taken <= Self::PER_SECOND
+    }
+}

@@ -31,6 +31,8 @@ pub struct Enrolled {
     pub reachable: bool,
     /// If not, to whom it can punch a hole.
     pub punchability: Punchability,
+    /// See [`Class::core_share`](super::Class::core_share).
+    pub core_share: Option<f64>,
     /// Whether it is started at the launch.
     pub online_at_start: bool,
     /// Whether the invitation names it.
@@ -63,6 +65,7 @@ impl Scenario {
                         share: class.punch_share,
                         luck: Hash::of_value("punch", &(self.seed, peers.len() as u64)).prefix(),
                     },
+                    core_share: class.core_share,
                     online_at_start: number < class.count,
                     bootstrap: false,
                 });

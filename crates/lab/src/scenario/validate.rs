@@ -118,6 +118,7 @@ fn validate_class(table: &Table, class: &Class) -> Result<(), Flaw> {
     table.within("latency_ms", class.latency_ms, 0.0..=60_000.0)?;
     table.within("loss_percent", class.loss_percent, 0.0..=50.0)?;
     table.within("punch_share", class.punch_share, 0.0..=1.0)?;
+    table.within("core_share", class.core_share, 0.001..=1.0)?;
     table.within("stay_s", class.stay_s, PERIOD_S)?;
     let exits =
         [("exits.quit", class.exits.quit), ("exits.kill", class.exits.kill), ("exits.sleep", class.exits.sleep)];

@@ -43,6 +43,7 @@ impl Shift<'_> {
             Action::Remember(_) if machine.disk.full || machine.disk.faults.ordered.over_quota => {}
             Action::Remember(addresses) => machine.disk.remembered = addresses,
             Action::Greet(_)
+            | Action::Try(_)
             | Action::Hangup(_)
             | Action::Introduce(..)
             | Action::Lookup(_)
@@ -108,6 +109,7 @@ impl World<'_> {
             }
             Errand::Act(action) => match *action {
                 Action::Greet(address) => self.net.greet(now, index, address),
+                Action::Try(address) => self.net.try_address(now, index, address),
                 Action::Hangup(id) => self.net.hang_up(now, index, id),
                 Action::Introduce(one, other) => self.net.introduce(now, index, [one, other]),
                 Action::Lookup(key) => self.net.look_up(now, index, key),

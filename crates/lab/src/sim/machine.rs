@@ -13,6 +13,7 @@ use swarmstep_protocol::{
 use super::disk::Disk;
 use super::meter::Meter;
 use super::process::Process;
+use super::processor::Processor;
 use super::trainer::Trainer;
 use crate::director::{Backups, Conditions};
 use crate::record::Entry;
@@ -122,7 +123,8 @@ impl Machine {
             history_bytes: HISTORY_STATES * invitation.charter.state_bytes(),
         };
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);
-        self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer));
+        let processor = Processor::new(now, self.enrolled.core_share);
+        self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer, processor));
         id
     }
 

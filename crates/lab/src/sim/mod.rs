@@ -18,6 +18,7 @@ mod mischief;
 mod net;
 mod organiser;
 mod process;
+mod processor;
 mod shift;
 mod spans;
 mod symbol;

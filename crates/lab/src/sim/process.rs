@@ -12,6 +12,7 @@ use super::agenda::Agenda;
 use super::audit::{self, Audit, Breach};
 use super::disk::{Disk, File, Write};
 use super::keeper::Mean;
+use super::processor::Processor;
 use super::trainer::Trainer;
 use super::{costs, symbol};
 
@@ -55,6 +56,7 @@ pub struct Process {
     pub id: PeerId,
     pub peer: Peer,
     pub trainer: Trainer,
+    pub processor: Processor,
     /// Events that came while it was frozen.
     pub backlog: VecDeque<Event>,
     pub ticked_at: Duration,
@@ -77,11 +79,12 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(now: Duration, id: PeerId, peer: Peer, trainer: Trainer) -> Self {
+    pub fn new(now: Duration, id: PeerId, peer: Peer, trainer: Trainer, processor: Processor) -> Self {
         Self {
             id,
             peer,
             trainer,
+            processor,
             backlog: VecDeque::new(),
             ticked_at: now,
             overdue_ticks: 0,

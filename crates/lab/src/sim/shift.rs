@@ -12,6 +12,7 @@ use super::halt::{self, Cause};
 use super::machine::Machine;
 use super::mischief::Trickster;
 use super::net::{Adapter, Chore, Letter};
+use super::processor;
 use super::trace::Tracer;
 use crate::record::Name;
 
@@ -73,12 +74,12 @@ impl Shift<'_> {
         self.adapter.read_inbox();
         let mut alarm_at = self.settle()?;
         loop {
-            while let Some(event) = self.next_event()? {
+            while let Some(event) = self.next_event(alarm_at)? {
                 self.deliver(event);
                 alarm_at = self.settle()?;
             }
             let net_at = self.adapter.next_at();
-            let due_at = net_at.min(alarm_at).max(self.machine.now);
+            let due_at = net_at.min(self.runs_at(alarm_at)).max(self.machine.now);
             if due_at >= until {
                 *self.due_at = due_at;
                 return Ok(());
@@ -93,13 +94,28 @@ impl Shift<'_> {
         }
     }
 
-    fn next_event(&mut self) -> Result<Option<Event>, Chore> {
+    /// When the process gets a processor for its alarm, or for input that waits.
+    fn runs_at(&self, alarm_at: Duration) -> Duration {
+        let (now, Some(process)) = (self.machine.now, &self.machine.process) else { return alarm_at };
+        let has_input = process.processor.has_input && !process.is_frozen();
+        process.processor.runs_from(if has_input { now } else { alarm_at.max(now) })
+    }
+
+    fn next_event(&mut self, alarm_at: Duration) -> Result<Option<Event>, Chore> {
         let machine = &mut *self.machine;
-        let awake = machine.process.as_mut().filter(|process| !process.is_frozen());
-        if let Some(event) = awake.and_then(|process| process.backlog.pop_front()) {
-            return Ok(Some(event));
+        if let Some(process) = machine.process.as_mut().filter(|process| !process.is_frozen()) {
+            if !process.processor.reads(machine.now, alarm_at) {
+                return Ok(None);
+            }
+            if let Some(event) = process.backlog.pop_front() {
+                return Ok(Some(event));
+            }
         }
-        let event = self.adapter.poll(machine.now)?;
+        let event = self.adapter.poll(machine.now);
+        if let Some(process) = machine.process.as_mut().filter(|_| event.as_ref().is_err_and(Chore::is_handshake)) {
+            process.processor.spend(machine.now, processor::FLIGHT);
+        }
+        let event = event?;
         if matches!(&event, Some(Event::Received { message, .. }) if message.traffic() == Traffic::Dht) {
             machine.meter.count_dht_request(machine.now);
         }
@@ -114,16 +130,20 @@ impl Shift<'_> {
         if let Some(tracer) = self.commons.tracer {
             tracer.event(now.as_secs_f64(), self.index, &event);
         }
+        process.processor.on_event(now, &event);
         process.peer.handle(process.time(now), event);
     }
 
     /// Does the one thing that the alarm was set for.
     fn ring(&mut self) -> Result<(), Errand> {
         let (now, Some(process)) = (self.machine.now, &mut self.machine.process) else { return Ok(()) };
+        process.processor.on_alarm();
         if let Some(event) = process.finish(now, &mut self.machine.disk) {
             self.deliver(event);
         } else if process.tick_at() <= now && process.ticked_at + TIMER_GRAIN <= now {
             process.peer.tick(process.time(now));
+            process.processor.spend(now, processor::TICK);
+            self.adapter.set_stretch(process.peer.stretch());
             process.ticked_at = now;
             process.overdue_ticks = if process.tick_at() <= now { process.overdue_ticks + 1 } else { 0 };
             if process.overdue_ticks > OVERDUE_TICKS_MAX {
@@ -148,6 +168,7 @@ impl Shift<'_> {
                     .max(process.ticked_at + TIMER_GRAIN)
                     .min(process.finishes_at(&self.machine.disk)));
             };
+            process.processor.on_action(self.machine.now, &action);
             self.perform(action)?;
         }
         Ok(Duration::MAX)

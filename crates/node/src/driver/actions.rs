@@ -47,6 +47,7 @@ impl Driver {
                 }
             }
             Action::Greet(address) => self.network.greet(address),
+            Action::Try(address) => self.network.try_address(address),
             Action::Introduce(one, other) => self.network.introduce(one, other),
             Action::Hangup(peer) => self.network.hang_up(peer),
             Action::Lookup(key) => self.network.look_up(key),

@@ -46,6 +46,7 @@ pub(super) fn spawn(
     let pool = charter.model.steps_at_owners().then(|| Pool::start(&charter.model, "optimizer")).transpose()?;
     let means = Means::default();
     Worker::spawn("arithmetic", reports, move |task: Task, reports| {
+        cores::give_way();
         timed(task.summary(&shards), || match task {
             Task::Shards(jobs) => {
                 let shard = |job: &Job| &shards[job.parts.shard as usize];

@@ -16,6 +16,19 @@ pub fn threads_for(model: &Model) -> usize {
     ((model.parameters() / PARAMETERS_PER_THREAD) as usize).clamp(1, MAX_THREADS)
 }
 
+/// Lets the network's thread go before this one and those that it starts, lest a peer that is summing seem dead.
+pub(super) fn give_way() {
+    // Elsewhere this would be the whole process's priority.
+    #[cfg(target_os = "linux")]
+    {
+        thread_local!(static HAS_GIVEN_WAY: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+        if !HAS_GIVEN_WAY.replace(true) {
+            // A third of the weight. With less, a trainer that fills the cores would hold up every sum.
+            let _ = rustix::process::nice(5);
+        }
+    }
+}
+
 /// What `work` makes of each item and its index, in order. An item is dropped as soon as it has been worked on.
 pub(super) fn map<T, U: Send>(
     model: &Model,

@@ -36,7 +36,7 @@ use crate::net::{self, NetEvent, Network};
 use crate::rendezvous::Rendezvous;
 use crate::status::{self, Board, Watcher};
 use crate::tuning::{MAX_QUEUED_CHUNK_BYTES, OPENING_SECONDS, QUEUE_SLACK_BYTES};
-use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, allocator, join, places};
+use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, allocator, join, patience, places};
 
 /// Timers do not run while the machine is suspended, so the clock is looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -301,6 +301,7 @@ impl Driver {
                 self.peer.suspect_pause();
             }
             self.peer.tick(now);
+            patience::set_stretch(self.peer.stretch());
             self.perform_actions();
             self.watch(now);
         }

@@ -89,6 +89,7 @@ pub(super) struct Pool(ThreadPool);
 impl Pool {
     pub(super) fn start(model: &Model, name: &'static str) -> io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(cores::threads_here(model));
+        let builder = builder.start_handler(|_| cores::give_way());
         builder.thread_name(|_| name.into()).build().map(Self).map_err(io::Error::other)
     }
 

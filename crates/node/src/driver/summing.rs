@@ -33,6 +33,7 @@ enum SumError {
 pub(super) fn spawn(model: &Model, counters: Arc<Counters>, reports: &Reports) -> io::Result<Worker<Task>> {
     let pool = (cores::threads_here(model) > 1).then(|| Pool::start(model, "sums")).transpose()?;
     Worker::spawn("sums", reports, move |Task { job, columns, divisor, stage, charter }, reports| {
+        cores::give_way();
         let parts: usize = columns.iter().map(|(_, parts)| parts.len()).sum();
         // Each column's parts are let go as soon as they are summed.
         let sum = |(index, pages): (u32, Vec<Page>)| {

@@ -56,7 +56,10 @@ pub(super) fn spawn<T: Trainer>(
         let _ = computed.send(gradient);
         reports.send(Ok(Event::Computed(batch)));
     })?;
-    let gatherer = Worker::spawn("gatherer", reports, move |cut, reports| gather(&counters, cut, reports))?;
+    let gatherer = Worker::spawn("gatherer", reports, move |cut, reports| {
+        cores::give_way();
+        gather(&counters, cut, reports);
+    })?;
     let mut piles = HashMap::<AccumulatorId, T::Gradient>::new();
     Worker::spawn("piles", reports, move |task, reports| match task {
         Task::Compute(batch, state) => {

@@ -15,7 +15,7 @@ use crate::transport::multiaddr;
 pub(super) struct Dial {
     connection: ConnectionId,
     /// The address, or a shortcut to it.
-    way: SocketAddr,
+    pub way: SocketAddr,
     pub greets: bool,
     /// Whether this peer has answered it itself.
     led_here: bool,
@@ -45,9 +45,10 @@ impl Network {
                 self.sessions.dial_ended(address);
                 return None;
             }
+            debug!(%address, "dialling");
             self.dials.insert(address, Dial { connection, way, greets: false, led_here: false, caller: None });
         }
-        self.dials.get_mut(&address)
+        self.dials.get_mut(&address).inspect(|dial| _ = self.tries.remove(dial.way))
     }
 
     /// The dial that `connection` came from has reached this peer itself.

@@ -14,7 +14,7 @@ use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::{PeerId, PeerKey};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::allowance::{Allowance, Allowances, Share};
 use super::copies::Doubt;
@@ -22,8 +22,9 @@ use super::frame::{Frame, FrameError, Hello, Reader, Signal};
 use super::lanes::{self, Outbox, Parcel, Writer};
 use super::streams::{Lease, Opened};
 use crate::Counters;
+use crate::patience::within;
 use crate::quic::Punch;
-use crate::tuning::{HANDSHAKE_TIMEOUT, HEARD_EVERY};
+use crate::tuning::{ANSWERED_TIMEOUT, HANDSHAKE_TIMEOUT, HEARD_EVERY};
 
 /// How long a failed direction waits for the other, so that last words are still delivered.
 const LINGER: Duration = Duration::from_millis(500);
@@ -245,7 +246,8 @@ impl Task {
                 _ => Err(LinkError::NoHello),
             }
         };
-        let (reader, hello) = timeout(HANDSHAKE_TIMEOUT, opening).await.map_err(|_| LinkError::Timeout)??;
+        let limit = if self.dialled { ANSWERED_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        let (reader, hello) = within(limit, opening).await.map_err(|_| LinkError::Timeout)??;
         greeted.notify_one();
         let (pause, paused) = oneshot::channel();
         self.report(Report::Hello(hello, pause)).await;

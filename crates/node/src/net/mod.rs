@@ -30,6 +30,7 @@ mod streams;
 mod taken_port;
 #[cfg(test)]
 mod tests;
+mod tries;
 
 use std::collections::HashMap;
 use std::io;
@@ -41,7 +42,7 @@ use futures::StreamExt;
 use futures::future::{OptionFuture, join};
 use libp2p::core::transport::ListenerId;
 use libp2p::swarm::{ConnectionId, SwarmEvent};
-use libp2p::{Swarm, TransportError};
+use libp2p::{Swarm, Transport, TransportError};
 use swarmstep_protocol::{Contact, Lane, PeerId, Traffic};
 use swarmstep_tensor::{Coded, Hash};
 use tokio::sync::mpsc;
@@ -63,6 +64,7 @@ use self::routing::Porch;
 use self::sessions::Sessions;
 use self::stack::Behaviour;
 use self::taken_port::TakenPort;
+use self::tries::{Tries, Trying};
 use crate::Counters;
 use crate::admission::Admission;
 use crate::clock::Clock;
@@ -110,6 +112,7 @@ pub(crate) struct Network {
     spare_port: Option<u16>,
     sessions: Sessions,
     dials: HashMap<SocketAddr, Dial>,
+    tries: Tries,
     quic: Arc<Quic>,
     /// Where each punch that is under way is aimed.
     punches: HashMap<ConnectionId, SocketAddr>,
@@ -137,6 +140,8 @@ impl Network {
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let allowances = Arc::new(Allowances::new(admission.clone(), max_queued_bytes));
         let quic = Quic::new(&identity, settings.datagrams);
+        let tries = Tries::new();
+        let raw = Transport::boxed(Trying { raw, tries: tries.clone() });
         let mut network = Self {
             swarm: stack::swarm(raw, quic.clone(), &identity, &admission),
             admission,
@@ -150,6 +155,7 @@ impl Network {
             spare_port: None,
             sessions: Sessions::new(max_queued_bytes),
             dials: HashMap::new(),
+            tries,
             quic,
             punches: HashMap::new(),
             reach: Reach::default(),
@@ -250,6 +256,15 @@ impl Network {
             && let Some(dial) = self.dial(address)
         {
             dial.greets = true;
+        }
+    }
+
+    /// See [`Action::Try`](swarmstep_protocol::Action::Try).
+    pub(crate) fn try_address(&mut self, address: SocketAddr) {
+        let is_only_try = self.dials.get(&address).is_none_or(|dial| self.tries.remove(dial.way));
+        self.greet(address);
+        if let Some(dial) = self.dials.get(&address).filter(|_| is_only_try) {
+            self.tries.add(dial.way);
         }
     }
 

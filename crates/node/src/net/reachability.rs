@@ -10,7 +10,7 @@ use super::frame::{Signal, Whereabouts};
 use super::link::Link;
 use super::port_mapping::PortMapping;
 use super::route::local_ip_towards;
-use super::{NetEvent, Network, housemates, routing};
+use super::{NetEvent, Network, housemates};
 
 impl Network {
     /// This peer's address, if it is of any use to somebody at `remote`.
@@ -71,7 +71,8 @@ impl Network {
             if let Some(mapping) = &self.port_mapping {
                 mapping.proved.send_replace(address.map(|it| it.port()));
             }
-            routing::serve(&mut self.swarm.behaviour_mut().kademlia, address.is_some());
+            let local = *self.swarm.local_peer_id();
+            self.porch.serve(&mut self.swarm.behaviour_mut().kademlia, local, address.is_some());
             self.sessions.events.push_back(NetEvent::Reachable(address));
         }
         self.test_given_address();

@@ -9,6 +9,7 @@ use libp2p::kad::{self, GetClosestPeersError, KBucketKey, NodeStatus, QueryResul
 use libp2p::{PeerId, StreamProtocol};
 use swarmstep_tensor::Hash;
 
+use crate::patience;
 use crate::transport::{multiaddr, socket_address};
 use crate::tuning::{CLOSEST, LOOKUP_TIMEOUT, REFRESH_EVERY};
 
@@ -20,17 +21,19 @@ const MAX_WAITING: usize = 256;
 
 /// Keeps acquaintances out of the table for a while after the start.
 ///
-/// Kademlia bootstraps as soon as it knows anybody, and at first a peer knows only the few that its invitation names.
+/// A peer looks itself up as soon as the table has anybody, and at first it knows only the few that its invitation names.
 /// A crowd that arrives together would so send all its first requests to them. By the time that the table opens, the
-/// crowd is spread out, and each has met its own group.
+/// crowd is spread out, and each has met its own group. Only seconds in which the peer keeps up with its work count.
 pub(super) struct Porch {
     wait_seconds: u32,
     waiting: HashMap<PeerId, SocketAddr>,
+    /// This peer, if it has yet to make itself known to its neighbours at its present address.
+    unknown: Option<PeerId>,
 }
 
 impl Porch {
     pub(super) fn new(wait_seconds: u32) -> Self {
-        Self { wait_seconds, waiting: HashMap::new() }
+        Self { wait_seconds, waiting: HashMap::new(), unknown: None }
     }
 
     /// Records where a connected peer says that it can be dialled.
@@ -40,10 +43,12 @@ impl Porch {
             Some(address) if self.waiting.len() < MAX_WAITING => _ = self.waiting.insert(peer, address),
             _ => _ = self.waiting.remove(&peer),
         }
+        self.make_known(kademlia);
     }
 
     pub(super) fn pass_second(&mut self, kademlia: &mut Kademlia) {
         match self.wait_seconds {
+            _ if patience::is_overloaded() => {}
             0 | 1 => self.open(kademlia),
             _ => self.wait_seconds -= 1,
         }
@@ -59,6 +64,21 @@ impl Porch {
     pub(super) fn open(&mut self, kademlia: &mut Kademlia) {
         self.wait_seconds = 0;
         self.waiting.drain().for_each(|(peer, address)| learn(kademlia, peer, Some(address)));
+        self.make_known(kademlia);
+    }
+
+    /// A peer answers lookups only while it can be dialled, and then makes itself known to its neighbours.
+    pub(super) fn serve(&mut self, kademlia: &mut Kademlia, local: PeerId, dialable: bool) {
+        kademlia.set_mode(Some(if dialable { kad::Mode::Server } else { kad::Mode::Client }));
+        self.unknown = dialable.then_some(local);
+        self.make_known(kademlia);
+    }
+
+    /// It looks itself up once. Kademlia's own bootstraps would take several times the dials.
+    fn make_known(&mut self, kademlia: &mut Kademlia) {
+        if let Some(local) = self.unknown.take_if(|_| !patience::is_overloaded() && kademlia.kbuckets().count() > 0) {
+            kademlia.get_n_closest_peers(local, CLOSEST);
+        }
     }
 }
 
@@ -79,15 +99,6 @@ pub(super) fn kademlia(local: PeerId, run: Hash) -> Kademlia {
     let mut kademlia = Kademlia::with_config(local, MemoryStore::new(local), config);
     kademlia.set_mode(Some(kad::Mode::Client));
     kademlia
-}
-
-/// A peer answers lookups only while it can be dialled, and then makes itself known to its neighbours.
-pub(super) fn serve(kademlia: &mut Kademlia, dialable: bool) {
-    kademlia.set_mode(Some(if dialable { kad::Mode::Server } else { kad::Mode::Client }));
-    if dialable {
-        // With nobody known yet, Kademlia does this by itself when somebody is.
-        let _ = kademlia.bootstrap();
-    }
 }
 
 /// Kademlia has no other way to stop the timer of an automatic bootstrap than to begin one.
@@ -118,6 +129,8 @@ fn learn(kademlia: &mut Kademlia, peer: PeerId, address: Option<SocketAddr>) {
     }
     if let Some(address) = address {
         kademlia.add_address(&peer, multiaddr(address));
+        // While the table is small, each entry would set one off.
+        call_off_bootstrap(kademlia);
     }
 }
 
@@ -155,6 +168,8 @@ pub(super) fn digest(kademlia: &mut Kademlia, event: kad::Event) -> Outcome {
         _ => return Outcome::default(),
     };
     let peers = match result {
+        // Only this peer's own key has no bucket.
+        QueryResult::GetClosestPeers(Ok(closest)) if kademlia.kbucket(closest.key.clone()).is_none() => Vec::new(),
         QueryResult::GetClosestPeers(Ok(closest)) => closest.peers,
         QueryResult::GetClosestPeers(Err(GetClosestPeersError::Timeout { peers, .. })) => peers,
         _ => {
@@ -162,10 +177,6 @@ pub(super) fn digest(kademlia: &mut Kademlia, event: kad::Event) -> Outcome {
             // fill up anyway with the peers that the protocol talks to.
             if let Some(mut rest) = kademlia.query_mut(&id) {
                 rest.finish();
-            }
-            // The peers that it met while the table was small have set off another, which would find the same.
-            if stats.num_successes() as usize >= CLOSEST.get() {
-                call_off_bootstrap(kademlia);
             }
             Vec::new()
         }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::core::muxing::StreamMuxerBox;
-use libp2p::core::transport::timeout::TransportTimeout;
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo, Version};
 use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{PeerId, Swarm, Transport};
@@ -20,7 +19,6 @@ use crate::admission::{Admission, Doorway};
 use crate::keys::Identity;
 use crate::quic::{Answered, Punch, Quic, Race};
 use crate::transport::{RawTransport, Socket};
-use crate::tuning::HANDSHAKE_TIMEOUT;
 
 /// A connection that has carried no message closes this long after Kademlia last used it.
 pub(super) const SPARE_CONNECTION_SECONDS: u32 = 10;
@@ -83,7 +81,6 @@ pub(super) fn swarm(
     let transport = Race { raw, quic: quic.clone() }
         .and_then(|(socket, answered), point| upgrade(socket, answered, point.is_dialer(), quic, doorway));
     let transport = punch.or_transport(transport).map(|either, _| either.into_inner());
-    let transport = TransportTimeout::new(transport, HANDSHAKE_TIMEOUT);
     let transport = Handshakes::at_most(MAX_HANDSHAKES_EACH_WAY as usize, Transport::boxed(transport));
     // macOS starts a process with room for 256 sockets, and Linux for 1,024. With fewer a peer only refuses some calls.
     let _ = rlimit::increase_nofile_limit(2 * u64::from(MAX_CONNECTIONS));

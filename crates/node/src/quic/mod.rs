@@ -33,7 +33,6 @@ use libp2p::PeerId;
 use libp2p::identity::PublicKey;
 use noq::{ClientConfig, Connecting, Endpoint, EndpointConfig, ServerConfig, TransportConfig};
 use swarmstep_protocol::PeerKey;
-use tokio::time::timeout;
 use tracing::{debug, warn};
 
 pub(crate) use self::breaker::without_poisoning;
@@ -48,8 +47,9 @@ use self::sightings::Sightings;
 use self::stamps::Stamps;
 use crate::admission::Doorway;
 use crate::keys::Identity;
+use crate::patience::within;
 use crate::transport::{Datagrams, Socket};
-use crate::tuning::MAX_STREAMS;
+use crate::tuning::{HANDSHAKE_TIMEOUT, MAX_STREAMS};
 
 /// Setting this to 0 leaves everything to TCP, for a network that lets UDP through but throttles it.
 const SWITCH: &str = "SWARMSTEP_QUIC";
@@ -111,11 +111,21 @@ impl Quic {
 
     /// Waits a little for the answer, now that TCP has had one.
     async fn answer_to(&self, address: SocketAddr, dial: Guarded<Connecting>) -> Option<Answered> {
-        let Ok(Ok(connection)) = timeout(self.prospects.patience(address), Connection::establish(dial)).await else {
+        let mut answer = Box::pin(Connection::establish(dial));
+        let Ok(outcome) = within(self.prospects.patience(address), &mut answer).await else {
             debug!(%address, "no answer by UDP");
             self.prospects.on_failure(address, Failure::Unanswered);
+            // A busy peer answers late, and that shows as well as any answer that UDP gets through.
+            let prospects = self.prospects.clone();
+            tokio::spawn(async move {
+                if within(HANDSHAKE_TIMEOUT, answer).await.is_ok() {
+                    prospects.on_answer(address);
+                }
+            });
             return None;
         };
+        // So does a refusal, by one that is overloaded.
+        let connection = outcome.inspect_err(|_| self.prospects.on_answer(address)).ok()?;
         // A peer dials itself only to learn where TCP leads.
         identify(&connection).ok().filter(|(_, key)| *key != self.identity.key())?;
         self.prospects.on_answer(address);
@@ -143,7 +153,7 @@ impl Quic {
     pub(crate) async fn receive(&self, doorway: Doorway, mut socket: impl Socket) -> io::Result<(PeerId, Muxer)> {
         let mut tag = Tag::default();
         socket.read_exact(&mut tag).await?;
-        let Ok(Some(connection)) = timeout(pairing::CLAIM_PATIENCE, self.pairing.claim(Name::Tag(tag))).await else {
+        let Ok(Some(connection)) = within(pairing::CLAIM_PATIENCE, self.pairing.claim(Name::Tag(tag))).await else {
             // A router may give this port's UDP to a housemate that has called the dialler, and only its TCP to this peer.
             socket.write_all(&[watchdog::UDP_HAS_FAILED]).await?;
             // Closing with its ping unread would reset the socket, and could take that word with it.

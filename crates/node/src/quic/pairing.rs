@@ -9,15 +9,17 @@ use noq::{Endpoint, Incoming};
 use swarmstep_protocol::PeerKey;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use super::breaker::Guarded;
 use super::connection::Connection;
 use crate::admission::pool::{Pool, WhenFair, source_of};
+use crate::patience::{self, within};
 use crate::tuning::HANDSHAKE_TIMEOUT;
 
 /// How many calls may be waiting to be named.
 pub(super) const MAX_CALLS: usize = 512;
+/// More callers than a group has are a crowd, whose datagrams would wait in one queue for longer than a handshake may.
+const CROWD: usize = 64;
 /// With more than these, a caller must first show that its address is its own, which takes it a round trip.
 const MAX_UNPROVEN_CALLS: usize = 128;
 /// The last packet of the handshake is sent with the name, and again if it is lost.
@@ -63,15 +65,24 @@ impl Pairing {
                     (source_of(call.remote_address().ip().to_canonical()), call.remote_address_validated());
                 let call = endpoint.breaker.guard(call);
                 while calls.try_join_next().is_some() {}
+                // That costs no arithmetic, and its caller goes on by TCP at once. A punch has no TCP.
+                if (patience::is_overloaded() || calls.len() >= CROWD) && !pairing.awaits_punch() {
+                    let _ = call.consume(Incoming::refuse);
+                    continue;
+                }
                 if calls.len() >= MAX_UNPROVEN_CALLS && !is_proven {
                     let _ = call.consume(|call| drop(call.retry()));
                     continue;
                 }
-                if let Some(call) = pool.admit(source, timeout(HANDSHAKE_TIMEOUT, pairing.clone().hand_over(call))) {
+                if let Some(call) = pool.admit(source, within(HANDSHAKE_TIMEOUT, pairing.clone().hand_over(call))) {
                     calls.spawn(call);
                 }
             }
         });
+    }
+
+    fn awaits_punch(&self) -> bool {
+        self.0.borrow().iter().any(|(name, claim)| matches!(name, Name::Key(_)) && !claim.is_closed())
     }
 
     async fn hand_over(self, call: Guarded<Incoming>) -> io::Result<()> {

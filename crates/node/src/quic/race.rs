@@ -11,6 +11,7 @@ use libp2p::Multiaddr;
 use libp2p::core::transport::{DialOpts, ListenerId, Transport, TransportError, TransportEvent};
 
 use super::{Answered, Quic};
+use crate::patience;
 use crate::transport::{RawTransport, Socket, socket_address};
 
 /// Gives the raw transport's sockets, and with one that was dialled the QUIC connection to the same address, if any.
@@ -37,7 +38,8 @@ impl Transport for Race {
         let (to, quic) = (socket_address(&address), self.quic.clone());
         let by_tcp = self.raw.dial(address, options)?;
         Ok(async move {
-            match to.and_then(|to| Some((to, quic.dial(to)?))) {
+            // A connection by QUIC takes over twice the processor time, and one that comes too late is paid for twice.
+            match to.filter(|_| !patience::is_overloaded()).and_then(|to| Some((to, quic.dial(to)?))) {
                 Some((to, by_quic)) => Ok((by_tcp.await?, quic.answer_to(to, by_quic).await)),
                 None => Ok((by_tcp.await?, None)),
             }

@@ -1,7 +1,8 @@
 //! Watches over a QUIC connection from the TCP socket that it was dialled with, and closes each when the other ends.
 //!
 //! An end that hears nothing by UDP asks over TCP whether the other is there. A peer that is asleep or cut off answers
-//! neither way, and is left to the protocol's failure detector. One that answers by TCP alone has lost its UDP.
+//! neither way, and is left to the protocol's failure detector. One that answers by TCP alone has lost its UDP, unless
+//! either end is short of processor time: datagrams then wait in one long queue, which TCP passes.
 
 use std::io;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tracing::debug;
 
 use super::connection::Connection;
+use crate::patience;
 use crate::transport::Socket;
 
 const PING: u8 = 1;
@@ -39,21 +41,29 @@ pub(super) async fn watch(connection: Connection, mut socket: impl Socket, on_fa
 /// Fails if the socket closes first.
 async fn until_udp_fails(connection: &Connection, socket: &mut impl Socket) -> io::Result<()> {
     let (mut looks, mut silence, mut byte, mut look_count) = (interval(LOOK_EVERY), Silence::default(), [0], 0u32);
+    let mut owes_pong = false;
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while silence.pongs < PONGS_TO_BLAME_UDP {
         let word = tokio::select! {
             read = socket.read_exact(&mut byte) => match read.map(|()| byte)? {
+                [PING] if patience::is_behind() => {
+                    owes_pong = true;
+                    continue;
+                }
                 [PING] => PONG,
                 [UDP_HAS_FAILED] => break,
                 _ => {
-                    silence.pongs += u32::from(std::mem::take(&mut silence.awaits_pong));
+                    silence.pongs += u32::from(std::mem::take(&mut silence.awaits_pong) && !patience::is_behind());
                     silence.review(connection);
                     continue;
                 }
             },
             _ = looks.tick() => {
                 look_count = look_count.wrapping_add(1);
-                if silence.should_ping(connection) {
+                if owes_pong && !patience::is_behind() {
+                    owes_pong = false;
+                    PONG
+                } else if silence.should_ping(connection) {
                     // The same question goes both ways, since QUIC's own are ever further apart.
                     connection.with(|connection| connection.path(noq::PathId::ZERO).map(|path| path.ping()))?;
                     PING

@@ -197,8 +197,8 @@ impl Keeper {
             None => attempt.has_failed |= self.states.remove(&shard).is_none(),
         }
         let (began, cost) = self.began;
-        if self.jobs.is_empty() && cost > 0 && cx.since(began) == cx.now - began {
-            self.worked = (self.worked.0 + cx.since(began), self.worked.1 + cost);
+        if self.jobs.is_empty() && cost > 0 && !cx.was_frozen_since(began) {
+            self.worked = (self.worked.0 + (cx.now - began), self.worked.1 + cost);
         }
     }
 

@@ -208,10 +208,17 @@ impl AddressBook {
         due.into_iter().take(count).map(|(&address, page)| (page.tried = Some(now), address).1).collect()
     }
 
-    /// The addresses whose turn has come since the last call, if each is to have one in every `period`.
-    pub fn patrol(&mut self, now: Time, period: Duration, except: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
+    /// The addresses whose turn has come since the last call, if each is to have one in every `period`. A rest
+    /// beyond the `longest_gap` between calls is not made up for, which would call on the whole book at once.
+    pub fn patrol(
+        &mut self,
+        now: Time,
+        longest_gap: Duration,
+        period: Duration,
+        except: &BTreeSet<SocketAddr>,
+    ) -> Vec<SocketAddr> {
         let (from, then) = self.patrolled;
-        let stretch = ((now - then).div_duration_f64(period) * f64::from(u32::MAX)) as u32;
+        let stretch = ((now - then).min(longest_gap).div_duration_f64(period) * f64::from(u32::MAX)) as u32;
         self.patrolled = (from.wrapping_add(stretch), now);
         let due = self.pages.iter().filter(|(_, page)| page.place.wrapping_sub(from) < stretch);
         due.map(|(&address, _)| address).filter(|address| !except.contains(address)).collect()

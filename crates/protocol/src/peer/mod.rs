@@ -306,6 +306,12 @@ impl Peer {
         self.cx.wake_at
     }
 
+    /// How many times longer than usual it waits for others, since its own ticks come late. A driver should stretch its
+    /// timeouts and retries as much.
+    pub fn stretch(&self) -> f64 {
+        self.cx.stretch()
+    }
+
     /// The next thing for the driver to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.cx.actions.pop_front()

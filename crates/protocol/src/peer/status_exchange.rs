@@ -101,6 +101,7 @@ impl Peer {
         }
         if (ahead || greater) && hail.busy || round.is_none() && self.turnout().is_none() {
             self.lobby.greet(&mut self.cx, &hail.hints);
+            self.lobby.on_referral(&self.cx, &hail.hints);
         }
         if *held > self.replica.position().map(|seal| seal.rank()) || *held == Some(ours) && !self.replica.is_ready() {
             self.exchange.suggest(&self.cx, info.contact);
@@ -126,12 +127,15 @@ impl Peer {
             // Its round may have died, perhaps while it slept. Members that have restarted are at the roster's addresses
             // under new ids, so they hear nothing that it sends, and may be waiting for its state.
             let alive_at = self.round.as_ref().map_or(self.cx.now, |round| round.alive_at());
-            let awake_for = self.cx.since(alive_at);
-            let has_slept = !turnout.lively && awake_for < self.cx.now - alive_at && awake_for > HEARTBEAT;
+            let has_slept =
+                !turnout.lively && self.cx.was_frozen_since(alive_at) && self.cx.since(alive_at) > HEARTBEAT;
             if has_slept || self.has_lost_deciders() {
                 self.lobby.greet_roster(&mut self.cx, &plan);
             }
-            return self.lobby.probe(&mut self.cx, &plan, turnout.heads);
+            // A crowd of guests may be many times the roster, and each would greet all the others.
+            let is_guest = self.round.as_ref().is_some_and(|round| round.seat.is_none());
+            let rests = is_guest && (self.cx.is_behind() || turnout.lively && self.lobby.knows_crowd());
+            return self.lobby.probe(&mut self.cx, &plan, (!rests).then_some(turnout.heads));
         }
         let standing = self.standing();
         if let Some(infos) = self.lobby.search(&mut self.cx, &standing, &plan) {

@@ -12,6 +12,7 @@ use swarmstep_tensor::{Shard, Stage};
 use super::confirmations::Confirmations;
 use super::detour::Detours;
 use super::head_of_line::HeadOfLine;
+use super::lateness::Lateness;
 use super::stutter::Stutter;
 use super::witnesses::Witnesses;
 use crate::types::anchor::{AnchorLog, Resignations};
@@ -92,6 +93,7 @@ pub(crate) struct Context {
     pub loopback: VecDeque<(Message, Option<Payload>)>,
     /// When this process last came out of a freeze. Silence before then was its own.
     thawed_at: Time,
+    lateness: Lateness,
     signs: FxHashMap<PeerId, Signs>,
     swept_at: Time,
     refused_at: Option<Time>,
@@ -123,6 +125,7 @@ impl Context {
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             thawed_at: now,
+            lateness: Lateness::default(),
             signs: FxHashMap::default(),
             swept_at: now,
             refused_at: None,
@@ -142,6 +145,9 @@ impl Context {
 
     /// Begins a tick, and gives the peers on which it has hung up.
     pub fn begin_tick(&mut self) -> Vec<PeerId> {
+        // A freeze is allowed for by itself, and says nothing of how the process runs now.
+        let overdue = if self.was_frozen_since(self.wake_at) { Duration::ZERO } else { self.now - self.wake_at };
+        self.lateness.on_tick(self.now, overdue);
         self.wake_at = self.now + TICK;
         if self.now - self.swept_at < 2 * TICK {
             return Vec::new();
@@ -157,16 +163,37 @@ impl Context {
     }
 
     pub fn wake_by(&mut self, at: Time) {
-        self.wake_at = self.wake_at.min(at.max(self.now + SOON));
+        self.wake_at = self.wake_at.min(at.max(self.now + self.stretched(SOON)));
     }
 
     pub fn wake_soon(&mut self) {
         self.wake_by(self.now);
     }
 
-    /// How long this process has been awake since `then`.
+    /// The time since `then` that may be held against others. That leaves out any freeze of this process, and passes more
+    /// slowly while it is short of processor time.
     pub fn since(&self, then: Time) -> Duration {
-        self.now - then.max(self.thawed_at)
+        let awake = self.now - then.max(self.thawed_at);
+        if self.is_behind() { awake.div_f64(self.stretch()) } else { awake }
+    }
+
+    /// How long to leave between two tries at something that can wait, in place of the `usual` time.
+    pub fn stretched(&self, usual: Duration) -> Duration {
+        if self.is_behind() { usual.mul_f64(self.stretch()) } else { usual }
+    }
+
+    /// See [`Lateness::stretch`].
+    pub fn stretch(&self) -> f64 {
+        self.lateness.stretch()
+    }
+
+    /// Whether this process is short of processor time.
+    pub fn is_behind(&self) -> bool {
+        self.stretch() > 1.0
+    }
+
+    pub fn was_frozen_since(&self, then: Time) -> bool {
+        self.thawed_at > then
     }
 
     /// A whole message has come from `peer`.

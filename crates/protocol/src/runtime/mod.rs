@@ -4,6 +4,7 @@ pub(crate) mod confirmations;
 pub(crate) mod context;
 pub(crate) mod detour;
 pub(crate) mod head_of_line;
+mod lateness;
 pub(crate) mod recent_rounds;
 pub(crate) mod report_timer;
 pub(crate) mod stutter;

@@ -32,9 +32,10 @@ fn greeted_by(survivor: u32, heads: u32) -> BTreeSet<SocketAddr> {
     lobby.share(&mut cx, &left);
     for _ in 0..140 {
         cx.set_time(cx.now + ms(250));
-        lobby.probe(&mut cx, &left, heads);
+        lobby.probe(&mut cx, &left, Some(heads));
     }
-    cx.actions.iter().filter_map(|action| if let Action::Greet(at) = action { Some(*at) } else { None }).collect()
+    let called = |action: &Action| if let Action::Greet(at) | Action::Try(at) = action { Some(*at) } else { None };
+    cx.actions.iter().filter_map(called).collect()
 }
 
 #[test]
@@ -56,9 +57,14 @@ fn a_peer_that_is_alone_soon_greets_again_the_address_from_its_invitation_that_l
         lobby.on_met(cx.now, info(170, true, 0).contact);
         for _ in 0..56 {
             cx.set_time(cx.now + ms(250));
-            lobby.probe(&mut cx, &left, 1);
+            lobby.probe(&mut cx, &left, Some(1));
         }
-        assert!(cx.actions.iter().any(|action| matches!(action, Action::Greet(at) if *at == address(170))), "{me}");
+        assert!(
+            cx.actions
+                .iter()
+                .any(|action| matches!(action, Action::Greet(at) | Action::Try(at) if *at == address(170))),
+            "{me}"
+        );
     }
 }
 
@@ -69,9 +75,12 @@ fn a_peer_that_has_met_nobody_since_its_start_soon_greets_its_invitations_addres
         let mut lobby = Lobby::new(&cx, &Vec::from_iter((1..40).map(address)));
         for _ in 0..56 {
             cx.set_time(cx.now + ms(250));
-            lobby.probe(&mut cx, &alone, 1);
+            lobby.probe(&mut cx, &alone, Some(1));
         }
-        assert!(cx.actions.iter().any(|action| matches!(action, Action::Greet(at) if *at == address(1))), "{me}");
+        assert!(
+            cx.actions.iter().any(|action| matches!(action, Action::Greet(at) | Action::Try(at) if *at == address(1))),
+            "{me}"
+        );
     }
 }
 

@@ -170,7 +170,7 @@ impl Uplink {
 
     /// Lowers the speed at once if the link has collapsed. Its chunks have then all stalled, and time no busy spell.
     fn note_delay(&mut self, cx: &Context, from: PeerId, flight: &Flight) {
-        let (took, expected) = (cx.now - flight.sent, self.expected(cx));
+        let (took, expected) = (cx.since(flight.sent), self.expected(cx));
         if took <= 2 * expected {
             self.delays = None;
         } else if flight.telling && took > VERY_LATE * expected + cx.inbound_head_of_line(from) {
@@ -335,7 +335,7 @@ impl Uplink {
         if let Label::Part(Part { level: Level::Group, input, format, .. }) = flight.label {
             self.uploads.acknowledged(cx.now, input, flight.bytes, cx.charter.upload_bytes(format));
         }
-        if cx.since(flight.sent) < cx.now - flight.sent {
+        if cx.was_frozen_since(flight.sent) {
             // This process was frozen meanwhile, which says nothing of its link.
             self.speed.interrupt();
             self.breadth.had_slack();
@@ -351,8 +351,11 @@ impl Uplink {
             if took <= self.prompt_time(cx) {
                 self.prompt_at = cx.now;
             }
-            // A chunk that had stalled since an earlier spell was not carried in this one's time.
-            if flight.sent >= self.spell.0 {
+            if cx.is_behind() && self.speed().0 > 0 {
+                // It would time its own processor.
+                self.speed.interrupt();
+            } else if flight.sent >= self.spell.0 {
+                // A chunk that had stalled since an earlier spell was not carried in this one's time.
                 self.speed.allow_for(cx.now, cx.inbound_head_of_line(from).min(took));
                 self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
             }

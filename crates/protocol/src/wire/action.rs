@@ -43,6 +43,9 @@ pub enum Action {
     /// Connect to whoever listens here, and raise [`Met`](crate::Event::Met) if it belongs to our run, even if a
     /// connection is open already. A failure raises nothing.
     Greet(SocketAddr),
+    /// The same for one of many addresses that are searched. If more than a few of those answer at once, the driver gives
+    /// the rest up before they have cost a handshake.
+    Try(SocketAddr),
     /// Close every connection to this peer, which has gone silent, so that the next message dials afresh.
     Hangup(PeerId),
     /// If connections to both are open, tell each where the other's packets come from. Both then dial, and raise

@@ -18,6 +18,12 @@ pub enum Chore {
     Due(Due),
 }
 
+impl Chore {
+    pub fn is_handshake(&self) -> bool {
+        matches!(self, Self::Receive(_, Frame::Handshake(2.., _)))
+    }
+}
+
 /// One machine's part of the network.
 pub struct Adapter<'a> {
     pub(super) host: &'a mut Host,
@@ -34,6 +40,11 @@ impl Adapter<'_> {
         };
         self.write(now, end, letter);
         if self.port.unsent_bytes(end.slot) > self.unsent_bytes_max { Err(Chore::Close(end)) } else { Ok(()) }
+    }
+
+    /// See [`Peer::stretch`](swarmstep_protocol::Peer::stretch).
+    pub fn set_stretch(&mut self, stretch: f64) {
+        self.host.sockets.iter_mut().for_each(|sockets| sockets.stretch = stretch);
     }
 
     /// Takes in what other machines have sent. It must come before [`next_at`](Self::next_at).

@@ -55,6 +55,7 @@ pub struct End {
     leads_to: Option<SocketAddr>,
     /// Whether a greeting waits for its answer.
     greets: bool,
+    begun_at: Duration,
     active_at: Duration,
     arrival_at: Duration,
     heard_at: Duration,
@@ -111,7 +112,7 @@ impl IndexMut<StreamId> for Ends {
 impl Network {
     /// Dials an address, unless that is under way already.
     pub(super) fn dial(&mut self, now: Duration, machine: usize, address: SocketAddr, greets: bool) {
-        self.begin_dial(now, machine, address, Dial { greets, punches: false });
+        self.begin_dial(now, machine, address, Dial { greets, punches: false, is_try: false });
     }
 
     /// Tells each of two peers where the other is, if connections to both are open.
@@ -128,7 +129,7 @@ impl Network {
     fn begin_dial(&mut self, now: Duration, machine: usize, address: SocketAddr, dial: Dial) {
         let sockets = self.sockets(machine);
         if let Some(under_way) = sockets.dials.get_mut(&address) {
-            under_way.greets |= dial.greets;
+            (under_way.greets, under_way.is_try) = (under_way.greets || dial.greets, false);
             return;
         }
         let (id, is_punched) = (sockets.id, dial.punches);
@@ -145,6 +146,7 @@ impl Network {
             is_punched,
             leads_to: None,
             greets: false,
+            begun_at: now,
             active_at: now,
             arrival_at: now,
             heard_at: now,
@@ -167,6 +169,12 @@ impl Network {
             self.hosts[own.machine()].agenda.add(now + GREETING_TIMEOUT, Due::Unanswered(own));
             self.wire.write(now, own, FRAME_BYTES, Frame::Greet);
         }
+    }
+
+    pub fn try_address(&mut self, now: Duration, machine: usize, address: SocketAddr) {
+        let is_only_try = self.sockets(machine).dials.get(&address).is_none_or(|dial| dial.is_try);
+        self.greet(now, machine, address);
+        self.sockets(machine).dials.entry(address).and_modify(|dial| dial.is_try = is_only_try);
     }
 
     /// Closes an end whose greeting has met with silence.
@@ -204,7 +212,7 @@ impl Network {
                 self.hosts[end.machine].events.push_back(Event::Met(Contact { id, address: end.leads_to }));
             }
             (Stage::Open(_), Frame::Introduction(address)) => {
-                self.begin_dial(now, own.machine(), address, Dial { greets: false, punches: true });
+                self.begin_dial(now, own.machine(), address, Dial { greets: false, punches: true, is_try: false });
             }
             (Stage::Unborn, Frame::Handshake(flight, from)) => self.accept(now, own, flight, from),
             (Stage::Shaking, Frame::Handshake(flight, from)) => self.shake(now, own, flight, from),
@@ -229,6 +237,10 @@ impl Network {
 
     fn shake(&mut self, now: Duration, own: StreamId, flight: usize, from: PeerId) {
         let End { machine, other, address, dialled, is_punched, .. } = self.ends[own];
+        let sockets = self.sockets(machine);
+        if flight == 1 && sockets.dials[&address].is_try && !sockets.ration.take(now, sockets.stretch) {
+            return self.close(now, own);
+        }
         if let Some(&bytes) = HANDSHAKE_BYTES.get(flight + 1) {
             let id = self.sockets(machine).id;
             self.wire.write(now, own, bytes, Frame::Handshake(flight + 1, id));
@@ -277,7 +289,10 @@ impl Network {
 
     /// Closes an end whose handshake is late, or whose peer has been idle for too long.
     pub(super) fn time_out(&mut self, now: Duration, own: StreamId) {
-        let Some(&End { stage, machine, .. }) = self.ends.get(own) else { return };
+        let Some(&End { stage, machine, begun_at, .. }) = self.ends.get(own) else { return };
+        if stage == Stage::Shaking && now < begun_at + HANDSHAKE_TIMEOUT.mul_f64(self.sockets(machine).stretch) {
+            return self.hosts[machine].agenda.add(now + HANDSHAKE_TIMEOUT, Due::Timeout(own));
+        }
         let ends = if let Stage::Open(id) = stage { self.sockets(machine).open[&id].clone() } else { Vec::new() };
         match ends.into_iter().map(|end| self.ends[end].active_at + IDLE_TIMEOUT).max() {
             Some(at) if now < at => self.hosts[own.machine()].agenda.add(at, Due::Timeout(own)),

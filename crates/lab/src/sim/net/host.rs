@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
+use swarmstep_node::tuning::TryRation;
 use swarmstep_protocol::{Event, Message, Payload, PeerId, PeerKey};
 use swarmstep_tensor::Hash;
 
@@ -27,6 +28,8 @@ pub struct Dial {
     pub greets: bool,
     /// Whether it follows an introduction. While it lasts, this machine's NAT lets the other's dial in.
     pub punches: bool,
+    /// Whether nothing waits for it but an [`Action::Try`](swarmstep_protocol::Action::Try).
+    pub is_try: bool,
 }
 
 /// What lasts only as long as a process.
@@ -47,6 +50,9 @@ pub struct Sockets {
     pub announced: Option<SocketAddr>,
     /// When its first call back will have failed, if it cannot be dialled and has asked for one.
     pub refuted_at: Option<Duration>,
+    /// How many times longer than usual its handshakes may take.
+    pub stretch: f64,
+    pub ration: TryRation,
 }
 
 impl Sockets {
@@ -61,6 +67,8 @@ impl Sockets {
             in_touch: false,
             announced: None,
             refuted_at: None,
+            stretch: 1.0,
+            ration: TryRation::default(),
         }
     }
 }

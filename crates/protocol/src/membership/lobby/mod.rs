@@ -110,13 +110,17 @@ impl Lobby {
     }
 
     pub fn greet(&mut self, cx: &mut Context, addresses: &[SocketAddr]) {
-        for &address in addresses.iter().take(GREETINGS) {
+        self.call(cx, &addresses[..addresses.len().min(GREETINGS)], Action::Greet);
+    }
+
+    fn call(&mut self, cx: &mut Context, addresses: &[SocketAddr], action: fn(SocketAddr) -> Action) {
+        for &address in addresses {
             let known = self
                 .search
                 .as_ref()
                 .is_some_and(|search| search.leader.is_some_and(|(leader, _)| leader.address == Some(address)));
-            if Some(address) != cx.me.address && !known && self.book.may_try(cx.now, address, ms(1000)) {
-                cx.act(Action::Greet(address));
+            if Some(address) != cx.me.address && !known && self.book.may_try(cx.now, address, cx.stretched(ms(1000))) {
+                cx.act(action(address));
             }
         }
     }
@@ -149,6 +153,21 @@ impl Lobby {
                 search.stirred = cx.now;
             }
         }
+    }
+
+    /// A peer without a round looks to the leader at one of these `hints`. In a crowd that one may be slow to answer, and a
+    /// view change here would only begin a rival round.
+    pub fn on_referral(&mut self, cx: &Context, hints: &[SocketAddr]) {
+        let addresses = || self.callers.values().map(|caller| caller.info.contact.address).chain([cx.me.address]);
+        let is_unmet = |&hint: &SocketAddr| addresses().all(|address| address != Some(hint));
+        if self.search.as_ref().is_some_and(|search| search.in_crowd) && hints.iter().take(HINTS).any(is_unmet) {
+            self.hope(cx.now);
+        }
+    }
+
+    /// Whether it has more addresses than a leader lets callers in without turns.
+    pub fn knows_crowd(&self) -> bool {
+        !Turns::time_for(self.book.len()).is_zero()
     }
 
     pub fn has_callers(&self) -> bool {
@@ -221,32 +240,30 @@ impl Lobby {
     /// Greets a few of the roster's addresses, if it has not just done so.
     pub fn greet_roster(&mut self, cx: &mut Context, plan: &Plan) {
         if cx.now >= self.greet_roster_at {
-            self.greet_roster_at = cx.now + ENLIST_EVERY;
+            self.greet_roster_at = cx.now + cx.stretched(ENLIST_EVERY);
             let addresses = plan.addresses.iter().copied().sample(&mut cx.rng, GREETINGS);
             self.greet(cx, &addresses);
         }
     }
 
-    /// While the round works: looks now and then for peers that are not in it.
-    pub fn probe(&mut self, cx: &mut Context, plan: &Plan, heads: u32) {
+    /// While the round works: looks now and then for peers that are not in it, if it is one of the `heads` that do so.
+    pub fn probe(&mut self, cx: &mut Context, plan: &Plan, heads: Option<u32>) {
         if self.search.take().is_some() {
             self.callers.retain(|_, caller| caller.its_turn <= cx.now);
         }
         self.has_joined = true;
         self.callers.retain(|_, caller| caller.is_present(cx));
-        if cx.now < self.probe_at {
-            return;
-        }
+        let Some(heads) = heads.filter(|_| cx.now >= self.probe_at) else { return };
         // A large swarm has many eyes, so each need look less often.
-        let gap = ms(plan.roster.0.len() as u64 * 50).clamp(ms(2000), ms(30_000));
+        let gap = cx.stretched(ms(plan.roster.0.len() as u64 * 50).clamp(ms(2000), ms(30_000)));
         self.probe_at = cx.now + gap.mul_f64(cx.rng.random_range(0.5..1.5));
         let strangers =
             self.book.next_to_probe(&mut cx.rng, &plan.addresses, if plan.roster.0.len() < 8 { GREETINGS } else { 1 });
         self.greet(cx, &strangers);
-        for address in self.book.patrol(cx.now, PATROL.max(PATROL_PER_HEAD * heads), &plan.addresses) {
-            self.greet(cx, &[address]);
-        }
-        if cx.now - self.looked_up > 3 * LOOKUP_GAP && plan.decider_ids().first() == Some(&cx.me.id) {
+        let period = cx.stretched(PATROL.max(PATROL_PER_HEAD * heads));
+        let due = self.book.patrol(cx.now, 2 * gap, period, &plan.addresses);
+        self.call(cx, &due, Action::Try);
+        if cx.now - self.looked_up > cx.stretched(3 * LOOKUP_GAP) && plan.decider_ids().first() == Some(&cx.me.id) {
             self.look_up(cx);
         }
     }

@@ -121,7 +121,7 @@ impl Lobby {
             (search.stirred, search.leader) = (cx.now, None);
         }
         let leader = self.leader(cx, standing.tip);
-        if search.swept.is_none_or(|at| cx.now - at >= SEARCH_GAP) {
+        if search.swept.is_none_or(|at| cx.now - at >= cx.stretched(SEARCH_GAP)) {
             search.swept = Some(cx.now);
             let within = if leader.id == cx.me.id { u64::MAX } else { distance(leader.id, self.key).saturating_sub(1) };
             let sweeps =
@@ -129,10 +129,10 @@ impl Lobby {
             let width = SEARCH_WIDTH * if sweeps { SWEEP_FACTOR } else { 1 };
             let addresses = self.book.next_to_try(cx.now, self.key, within, width);
             let own = cx.me.address;
-            cx.actions.extend(addresses.into_iter().filter(|&address| Some(address) != own).map(Action::Greet));
+            cx.actions.extend(addresses.into_iter().filter(|&address| Some(address) != own).map(Action::Try));
         }
         let hopeful = search.hoped.is_some_and(|at| cx.since(at) < 2 * QUIET);
-        if leader.id == cx.me.id && !hopeful && cx.now - self.looked_up > LOOKUP_GAP {
+        if leader.id == cx.me.id && !hopeful && cx.now - self.looked_up > cx.stretched(LOOKUP_GAP) {
             self.look_up(cx);
         }
         // A peer that has only just come back may know of a swarm that has yet to answer. It joins no view change till then.
