@@ -57,3 +57,17 @@ impl TryRation {
         self.taken <= Self::PER_SECOND
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn six_tries_go_on_in_a_second_which_is_longer_for_a_peer_that_is_behind() {
+        let taken = |stretch| {
+            let mut ration = TryRation::default();
+            (0..400).filter(|&hundredth| ration.take(Duration::from_millis(10 * hundredth), stretch)).count()
+        };
+        assert_eq!([taken(1.0), taken(4.0)], [24, 6]);
+    }
+}
