@@ -1,4 +1,4 @@
-//! A seal that is kept as its bytes, in under half the memory, while only its name is needed.
+//! A seal that is kept as its bytes, in half the memory, while only its name is needed.
 
 use std::ops::Deref;
 use std::sync::OnceLock;
