@@ -246,7 +246,8 @@ impl Owner {
         let mut inputs = Vec::from_iter(newest.into_values());
         inputs.sort_unstable();
         let amount: Amount = inputs.iter().map(|input| self.amounts[input]).sum();
-        if amount.samples >= cx.charter.target {
+        // With samples to spare, fewer groups have the target too, but theirs is not the set that will be named.
+        if amount.samples >= cx.charter.target && inputs.len() >= plan.groups.len() {
             let set = Set { inputs, divisor: Some(amount.samples) };
             let part = |input, index| self.parts[input].values().find_map(|parts| parts.get(index)).cloned();
             let column = |nth| set.inputs.iter().map(|input| part(input, &self.slice[nth])).collect();

@@ -484,8 +484,8 @@ impl Peer {
     }
 
     /// How long a contribution cut now would take to reach its owners.
-    fn upload_time(&self, round: &Round, format: Option<Format>, is_top_up: bool) -> Duration {
-        let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format), is_top_up);
+    fn upload_time(&self, round: &Round, format: Option<Format>, is_late: bool) -> Duration {
+        let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format), is_late);
         let margin = if format.is_some() { (sending / 2).clamp(CUT_MARGIN, FORECAST_DELAY) } else { CUT_MARGIN };
         let margin = if round.window_end().is_some() { margin.max(self.training.timings().2) } else { margin };
         sending + round.backlog(&self.cx, &self.uplink) + margin
@@ -506,12 +506,11 @@ impl Peer {
             let upload = means.upload(self.cx.charter.upload_bytes(parts[1].format)) + means.encoding.get();
             Some(round.next_close_in(self.cx.now, seal_in)?.saturating_sub(upload)).filter(|&cut_in| cut_in <= seal_in)
         });
-        let is_top_up = self.is_topping_up(round);
-        let (outlook, upload) =
-            (round.outlook_for_cut(self.cx.now), |format| self.upload_time(round, Some(format), is_top_up));
-        let format = parts[0]
-            .format
-            .map(|it| formats::for_now(&self.cx.charter, it, (outlook, round.window_end().is_some()), upload));
+        let (outlook, window) = (round.outlook_for_cut(self.cx.now), round.window_end().map(|at| at - self.cx.now));
+        let least_upload = |format| self.upload_time(round, format, window.is_some());
+        let for_now =
+            |planned| formats::for_now(&self.cx.charter, planned, (outlook, window), |it| least_upload(Some(it)));
+        let format = parts[0].format.map(for_now);
         let task = Task {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
             may_offer: may_train && mark.allows(epoch),
@@ -519,11 +518,12 @@ impl Peer {
             share: round.share(),
             seats: round.plan.roster.0.len(),
             format,
-            upload: self.upload_time(round, format, is_top_up),
+            upload: self.upload_time(round, format, self.is_topping_up(round)),
+            least_upload: least_upload(format),
             backlog: round.backlog(&self.cx, &self.uplink),
             head_start: round.head_start(),
             parts,
-            window: round.window_end().map(|at| at - self.cx.now),
+            window,
             next_cut_in,
         };
         self.training.advance(&mut self.cx, &task);

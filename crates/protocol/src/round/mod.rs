@@ -48,6 +48,7 @@ use crate::types::roster::Roster;
 use crate::types::schedule::{Ladder, Means, Planner, Schedule};
 use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
+use crate::types::timing::SILENCE;
 use crate::wire::message::{Lag, Level, Turnout};
 use crate::wire::note::{Activity, Note, Stage};
 
@@ -241,9 +242,9 @@ impl Round {
         self.timetable.head_start(self.past.dropouts.churn)
     }
 
-    /// See [`Timetable::time_for`]. Everybody waits for a top-up, so that takes only what its link needs.
-    pub fn time_to_upload(&self, uplink: &Uplink, bytes: u64, is_top_up: bool) -> Duration {
-        let time = if is_top_up { Timetable::sending } else { Timetable::time_for };
+    /// See [`Timetable::time_for`]. One that `is_late`, such as a top-up, takes only what its link needs.
+    pub fn time_to_upload(&self, uplink: &Uplink, bytes: u64, is_late: bool) -> Duration {
+        let time = if is_late { Timetable::sending } else { Timetable::time_for };
         time(&self.timetable, self.past.dropouts.churn, uplink, bytes)
     }
 
@@ -252,14 +253,14 @@ impl Round {
         let speed = if self.mates.is_empty() { BytesPerSecond(u32::MAX) } else { uplink.upload_speed() };
         let delay = (self.timetable.sending(self.past.dropouts.churn, uplink, 0) + margin).into();
         let tail = training.open_times.upload_tail();
-        let serving = self.serving.saturating_sub(tail).into();
+        let serving = self.serving.saturating_sub(tail.unwrap_or(SILENCE)).into();
         let (rate, lag, encoding) = training.timings();
         (speed.0 > 0).then_some(Means {
             speed,
             delay,
             serving,
             rate,
-            tail: tail.into(),
+            tail: tail.map(Into::into),
             lag: lag.into(),
             encoding: encoding.into(),
         })

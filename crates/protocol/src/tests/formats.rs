@@ -29,7 +29,7 @@ fn a_late_contribution_takes_a_coarser_format_only_if_that_would_come_in_time() 
     let charter = charter(400_000_000);
     let format = |within_s: u64| {
         let outlook = Outlook::Due { within: ms(1000 * within_s).into(), top_up: None };
-        for_now(&charter, ONE_BIT, (outlook, false), |format| mbit(35).time_for(charter.upload_bytes(Some(format))))
+        for_now(&charter, ONE_BIT, (outlook, None), |format| mbit(35).time_for(charter.upload_bytes(Some(format))))
             .to_string()
     };
     assert_eq!([11, 7, 2, 0].map(format), ["1bit", "1of8", "1of64", "1bit"]);

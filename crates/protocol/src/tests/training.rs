@@ -41,6 +41,7 @@ impl Rig {
                 seats: 1,
                 format: None,
                 upload,
+                least_upload: upload,
                 backlog,
                 head_start,
                 parts: Default::default(),

@@ -65,20 +65,21 @@ pub(crate) fn typical_upload(charter: &Charter, median_speed: BytesPerSecond) ->
 }
 
 /// Whether an upload is still worth beginning. The forecast is a moment old, and counted on this peer if it could just have
-/// made it then. An epoch that `is_planned` has samples to spare, and closes without one who is later than that.
-pub(crate) fn is_in_reach(upload: Duration, within: Duration, is_planned: bool) -> bool {
-    upload <= within + if is_planned { upload / 32 + UNPLANNED_SLACK } else { upload / 8 + ms(1200) }
+/// made it then. While some of a planned `window` is left, the epoch has samples to spare, and would close without it.
+pub(crate) fn is_in_reach(upload: Duration, within: Duration, window: Option<Duration>) -> bool {
+    let is_needed = window.is_none_or(|left| left.is_zero());
+    upload <= within + if is_needed { upload / 8 + ms(1200) } else { upload / 16 + UNPLANNED_SLACK }
 }
 
 /// The format of a contribution that is cut now: the planned one, or a coarser one if only that would come in time.
 pub(crate) fn for_now(
     charter: &Charter,
     planned: Format,
-    (outlook, is_planned): (Outlook, bool),
+    (outlook, window): (Outlook, Option<Duration>),
     upload: impl Fn(Format) -> Duration,
 ) -> Format {
     match outlook {
-        Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get(), is_planned) => {
+        Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get(), window) => {
             let formats = charter.formats_for_many_samples().chain(charter.upload_formats());
             let mut coarser = formats.skip_while(|&format| format != planned);
             coarser.find(|&format| upload(format) <= within.get() + UNPLANNED_SLACK).unwrap_or(planned)

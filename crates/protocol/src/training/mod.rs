@@ -80,6 +80,8 @@ pub(crate) struct Task<'a> {
     pub format: Option<Format>,
     /// How long it would take to reach its owners.
     pub upload: Duration,
+    /// The same for one that is begun too late to be well under way by the head start.
+    pub least_upload: Duration,
     /// How much of that it would spend waiting behind this peer's earlier ones.
     pub backlog: Duration,
     /// For how long uploads may go on after the epoch has begun to close.
@@ -570,7 +572,7 @@ impl Training {
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
-                let in_reach = is_in_reach(task.upload, within.get(), task.window.is_some());
+                let in_reach = is_in_reach(task.least_upload, within.get(), task.window);
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
@@ -650,7 +652,7 @@ impl Training {
         let Some((_, period)) = self.rhythm.filter(|_| task.format.is_some()) else { return false };
         let within = task.outlook.within().or_else(|| self.open_times.usual_close_in(cx.now));
         within.is_some_and(|within| {
-            !is_in_reach(task.upload, within.saturating_sub(period), task.window.is_some()) && period > SILENCE
+            !is_in_reach(task.least_upload, within.saturating_sub(period), task.window) && period > SILENCE
         })
     }
 
@@ -670,7 +672,7 @@ impl Training {
                     return;
                 }
                 let (accumulator, sum) = self.accumulators.remove(at);
-                self.aside = Some(self.gather(cx, accumulator, Contribution { format: task.format, ..sum }));
+                self.aside = Some(self.gather(cx, accumulator, Contribution { format: task.parts[1].format, ..sum }));
             }
             self.running = Some(Batch { epoch, state: root, began: cx.now });
             cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });

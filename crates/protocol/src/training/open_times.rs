@@ -64,8 +64,8 @@ impl OpenTimes {
     }
 
     /// The usual time from the end of this peer's uploads to the seal.
-    pub fn upload_tail(&self) -> Duration {
-        self.uploaded.usual()
+    pub fn upload_tail(&self) -> Option<Duration> {
+        self.uploaded.last[1].map(|_| self.uploaded.usual())
     }
 
     /// In how long this epoch should be sealed, if it has closed.
@@ -97,9 +97,9 @@ mod tests {
             times.upload(now);
             now = now + ms(tail_ms);
             times.open(now);
-            times.upload_tail().as_millis()
+            times.upload_tail().map(|tail| tail.as_millis())
         });
-        assert_eq!(tails, [3000, 3000, 1100, 1000, 1100]);
+        assert_eq!(tails, [None, Some(3000), Some(1100), Some(1000), Some(1100)]);
     }
 
     #[test]

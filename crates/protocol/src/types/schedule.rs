@@ -12,6 +12,7 @@ use swarmstep_tensor::{Format, Stage};
 use super::charter::Charter;
 use super::ids::{BytesPerSecond, Samples};
 use super::time::Millis;
+use super::timing::SILENCE;
 
 /// A format's noise costs the optimizer this many times as much as the same variance in the samples.
 const NOISE_COST: f64 = 1.5;
@@ -43,8 +44,8 @@ pub struct Means {
     pub rate: f32,
     /// From a seal until it computes on that seal's state.
     pub lag: Millis,
-    /// From the end of its upload to the seal, lately.
-    pub tail: Millis,
+    /// From the end of its upload to the seal, if it has uploaded lately.
+    pub tail: Option<Millis>,
     /// For how long a cut stops its trainer.
     pub encoding: Millis,
 }
@@ -167,9 +168,9 @@ impl Planner<'_> {
         let shortest_s = times(self.ladder.coarsest().1).reduce(f64::min)?;
         let longest_s = times(self.ladder.rungs[0].1).reduce(f64::max)?;
         // Quick uploads end well before the last.
-        let mut tails = Vec::from_iter(sample.iter().map(|it| it.tail));
+        let mut tails = Vec::from_iter(sample.iter().filter_map(|it| it.tail));
         tails.sort_unstable();
-        let tail_s = tails[tails.len() / 4].get().as_secs_f64();
+        let tail_s = tails.get(tails.len() / 4).map_or(SILENCE, |tail| tail.get()).as_secs_f64();
         let windows = std::iter::successors(Some(shortest_s), |&it| (it < longest_s).then_some(it * WINDOW_STEP));
         let tried = windows.filter_map(|window_s| self.with_window(&sample, target, [window_s, tail_s], all_rate));
         // Of equals, the shortest.

@@ -35,7 +35,7 @@ use self::keepers::Keepers;
 pub(crate) use self::keepers::optimizer_patience;
 use self::newcomers::Newcomers;
 use self::register::Register;
-use self::spare_samples::Reserve;
+use self::spare_samples::{Reserve, needed_groups};
 use self::stragglers::Stragglers;
 pub(crate) use self::sum::Draft;
 use self::sum::Sum;
@@ -272,7 +272,8 @@ impl RoundLeader {
         if !fetched && self.rehearsed(plan).is_none() {
             self.staff(cx, plan, exchange);
             self.entries.acknowledge(&self.sum.receipts);
-            self.sum.keep_named(cx, self.entries.receipts());
+            let summing = self.entries.counts().filter(|counts| self.window.is_some() && counts.named > Samples(0));
+            self.sum.keep_named(cx, self.entries.receipts(), needed_groups(summing.count()));
             if let Some(keepers) = &mut self.keepers {
                 keepers.advance(cx, &mut self.sum.reducer);
             }

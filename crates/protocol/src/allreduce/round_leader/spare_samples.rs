@@ -15,6 +15,11 @@ const NEGLIGIBLE: u64 = 200;
 /// Once the target is there, the reserve is waited for no longer than this.
 const PATIENCE: Duration = ms(400);
 
+/// How many of so many groups are waited for.
+pub(super) fn needed_groups(groups: usize) -> usize {
+    groups - groups / GROUPS_PER_SPARE
+}
+
 pub(super) struct Reserve {
     /// The target and the reserve together.
     aim: Samples,
@@ -66,6 +71,17 @@ mod tests {
         let mut reserve = Reserve::new(Samples(6300), 63);
         assert!(!reserve.is_ripe(Time(ms(5000)), Samples(6299)));
         assert!(reserve.is_ripe(Time(ms(5000)), Samples(6300)));
+    }
+
+    #[test]
+    fn a_ripe_sum_waits_for_uploads_that_will_end_within_the_window_and_for_no_others() {
+        let mut reserve = Reserve::new(Samples(1000), 1);
+        assert!(reserve.is_ripe(Time(ms(1000)), Samples(1000)));
+        let awaits = |now, ends_at| {
+            let coming = |within| Samples(if ms(now) + within >= ms(ends_at) { 1100 } else { 1000 });
+            reserve.awaits(Time(ms(now)), (Time(ms(5000)), ms(2000)), Samples(1000), coming)
+        };
+        assert_eq!([awaits(1000, 5000), awaits(1000, 6000), awaits(3500, 5000)], [true, false, false]);
     }
 
     #[test]

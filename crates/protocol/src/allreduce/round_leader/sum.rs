@@ -19,6 +19,7 @@ use crate::types::plan::Plan;
 use crate::types::receipt::Set;
 use crate::types::seal::{Seal, Update};
 use crate::types::time::Time;
+use crate::types::timing::HEARTBEAT;
 use crate::types::timing::SILENCE;
 
 /// An update that the owners have summed.
@@ -42,6 +43,8 @@ pub(super) struct Sum {
     named: Vec<Arc<Filed>>,
     /// How often one of them has given way to a newer one for the same sum.
     pub renewals: u32,
+    /// Since when the receipts at the owners have had the target.
+    enough_at: Option<Time>,
     pub draft: Option<Draft>,
     drafted_at: Time,
     /// Since when each receipt's group has said that all its parts were taken.
@@ -60,6 +63,7 @@ impl Sum {
             reducer,
             named: Vec::new(),
             renewals: 0,
+            enough_at: None,
             draft: None,
             drafted_at: cx.now,
             delivered_at: BTreeMap::new(),
@@ -110,12 +114,13 @@ impl Sum {
         self.withholders.get(&proposer).into_iter().flatten().copied()
     }
 
-    /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set.
-    pub fn keep_named(&mut self, cx: &Context, current: impl Iterator<Item = Hash>) {
+    /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set. One of fewer
+    /// than so many `groups` waits a moment for the others, which have been uploaded and are most likely about to come.
+    pub fn keep_named(&mut self, cx: &Context, current: impl Iterator<Item = Hash>, groups: usize) {
         let current: BTreeSet<Hash> = current.collect();
         if self.reducer.set().is_none() {
             self.draft = None;
-            self.name(cx, &current);
+            self.name(cx, &current, groups);
         }
         for named in self.named.iter_mut().filter(|named| !current.contains(&named.stamp)) {
             if let Some(newer) = self.receipts.iter().find(|it| it.id == named.id && current.contains(&it.stamp)) {
@@ -143,7 +148,7 @@ impl Sum {
     }
 
     /// Names a set if disjoint receipts with the target in them are at every owner (promise 2).
-    fn name(&mut self, cx: &Context, current: &BTreeSet<Hash>) {
+    fn name(&mut self, cx: &Context, current: &BTreeSet<Hash>, groups: usize) {
         let mut complete: Vec<_> = self.receipts.iter().filter(|filed| self.reducer.is_complete(filed.id)).collect();
         // Of two for the same sum that their groups no longer stand by, the newer names the owners that lasted.
         complete.reverse();
@@ -154,7 +159,8 @@ impl Sum {
             samples.has_room_for(contributions, cx.charter.target) && samples.insert_all(contributions)
         };
         let mut disjoint: Vec<Arc<Filed>> = complete.into_iter().filter(joins).cloned().collect();
-        if samples.count() >= cx.charter.target {
+        self.enough_at = (samples.count() >= cx.charter.target).then(|| self.enough_at.unwrap_or(cx.now));
+        if self.enough_at.is_some_and(|at| disjoint.len() >= groups || cx.now - at >= HEARTBEAT) {
             quota::trim(&mut disjoint, cx.charter.target, |filed| Size {
                 samples: filed.receipt.contributions.iter().map(Contribution::effective_samples).sum(),
                 batch: Samples(0),
