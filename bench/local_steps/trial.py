@@ -60,6 +60,8 @@ class Settings:
     """With 1, each output's step is divided by its running size."""
     outer: float = 0.8
     outer_momentum: float = 0.6
+    shrinks: int = 1
+    """With 1, the outer momentum shrinks as the rate does."""
     lookahead: float = 0.0
 
 
@@ -172,9 +174,11 @@ class Run:
                 gradients = self.gradients([{name: stacks[peer] for name, stacks in own.items()} for peer in peers])
                 for name, stacks in own.items():
                     stacks -= inner[name].step(gradients[name], stacks, self.rate(step))
+            before, now = (max(map(self.rate, range(at * it.steps, (at + 1) * it.steps))) for at in (epoch - 1, epoch))
+            kept = min(now / before, 1) if epoch else 1
             for name, stack in self.weights.items():
                 mean = self.mean(stack - own[name], epoch)
-                velocity[name].mul_(it.outer_momentum).add_(mean)
+                velocity[name].mul_(it.outer_momentum * (kept if it.shrinks else 1)).add_(mean)
                 self.apply(name, it.outer * mean.add_(velocity[name], alpha=it.outer_momentum), epoch)
                 own[name][:] = stack
 

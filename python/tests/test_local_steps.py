@@ -1,6 +1,8 @@
 """A run with local steps takes the steps of a plain reference, and its users see only the swarm's states."""
 
+import copy
 import gc
+import io
 import math
 import threading
 import time
@@ -129,6 +131,34 @@ def test_whoever_calls_or_saves_the_model_in_mid_epoch_gets_the_swarms_state_and
     assert_is_the_reference([record])
 
 
+def saved_whole(model):
+    torch.save(model, file := io.BytesIO())
+    return torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+
+
+def cast_and_called(model):
+    model.double()(TEXT[:2])
+    return copy.deepcopy(model.float())
+
+
+@pytest.mark.parametrize("take", [saved_whole, copy.deepcopy, cast_and_called])
+def test_a_copy_in_mid_epoch_is_the_swarms_state_even_after_a_cast(office, monkeypatch, take):
+    fix_the_pace(monkeypatch)
+    record, copies = alone(office), []
+    record.train(2, lambda: copies.append((take(record.model), record.states[record.optimizer.epoch])))
+    assert all(are_equal(*it) for it in copies)
+    assert_is_the_reference([record])
+
+
+def test_other_weights_that_are_put_in_after_a_cast_stay(office):
+    record = alone(office)
+    next(islice(loop := record.optimizer.minimize(tokens_loss, ROWS, BATCH), 4, None))
+    record.model.double().load_state_dict(other := network().double().state_dict())
+    record.model(TEXT[:2])
+    assert are_equal(record.model, other)
+    loop.close()
+
+
 def test_a_loop_that_ends_in_mid_epoch_leaves_the_swarms_state_and_the_next_goes_on(office, monkeypatch):
     fix_the_pace(monkeypatch)
     (record := alone(office)).note_state()
@@ -248,6 +278,16 @@ def test_a_trainer_of_any_speed_takes_about_the_runs_steps_whatever_it_did_befor
     assert 29 <= pace.steps <= 35
 
 
+@pytest.mark.parametrize("times", [3, 30])
+def test_a_trainer_that_does_far_more_than_it_expected_takes_few_more_steps(times):
+    pace = Pace(32, 10**6, 640, 0.0)
+    for _ in range(times * 320):
+        pace.plan(None, 0.0)
+        if pace.add(2):
+            pace.note_step()
+    assert 32 < pace.steps < 56
+
+
 def test_a_peer_with_gradients_of_its_own_is_refused_and_may_follow(office):
     office.init(network(), tables(), **KEYS)
     with pytest.raises(swarmstep.SwarmstepError, match="has local steps"):
@@ -255,20 +295,22 @@ def test_a_peer_with_gradients_of_its_own_is_refused_and_may_follow(office):
     assert len(peer.skip()) == peer.run.size
 
 
-def test_an_amended_rate_reaches_the_trainers_and_a_codec_that_is_too_coarse_is_refused(office):
-    office.init(model := network(), "[optimizer]\nlr = 0.01\nouter_lr = 1\nouter_momentum = 0\n", **KEYS)
+def test_an_amended_rate_holds_from_its_first_epoch_and_what_does_not_suit_local_steps_is_refused(office):
+    office.init(model := network(), "[optimizer]\nlr = 0.01\n", **KEYS)
     record = Record(office.first(model), model)
     amend = ["amend", "--dir", office.dir, "--peer", record.optimizer.address, "--yes"]
     with pytest.raises(AssertionError, match="two bits or more"):
         command(*amend, "--codec", "factored")
+    with pytest.raises(AssertionError, match="at least 8 samples"):
+        command(*amend, "--target-samples", 7)
     with ThreadPoolExecutor() as pool:
         amending = pool.submit(command, *amend, "--lr", 1e-5)
         while record.optimizer.param_groups[0]["lr"] > 1e-5:
             assert not amending.done() or amending.result()
             record.train(record.optimizer.epoch + 1)
-        record.train(record.optimizer.epoch + 2)
+        record.train(record.optimizer.epoch + 1)
     states = [it["1.weight"] for it in record.states.values()]
-    assert (states[1] - states[0]).abs().mean() > 5e-3 and 0 < (states[-1] - states[-2]).abs().mean() < STEPS * 1e-5
+    assert (states[1] - states[0]).abs().mean() > 5e-3 and 0 < (states[-1] - states[-2]).abs().mean() < 3 * STEPS * 1e-5
 
 
 def test_an_export_in_mid_epoch_is_the_swarms_state_and_a_run_that_resumes_it_is_told_of_its_steps(office):

@@ -70,6 +70,9 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
         Some(LocalSteps { steps, rate, momentum, .. }) => {
             let each = target / u64::from(steps);
             writeln!(out, "  an epoch  {target} samples, for {steps} local steps: all trainers share {each} for each")?;
+            if let Some(trainers) = founded.volunteers.trainers.filter(|&trainers| each < 2 * trainers) {
+                writeln!(out, "            that is too few for {trainers} trainers, who would take fewer steps")?;
+            }
             writeln!(out, "  outer     step along the trainers' mean at lr {rate}, with momentum {momentum}")?;
         }
     }

@@ -26,7 +26,7 @@ pub struct Turn {
     /// The learning rate of the step that is to use the batch.
     #[pyo3(get)]
     rate: f64,
-    /// That of the step before.
+    /// The rate from which local steps go to that.
     #[pyo3(get)]
     rate_before: f64,
     /// How long the batch's epoch is forecast to take more.
@@ -68,7 +68,7 @@ impl Turn {
             epoch: seal.epoch.0,
             state: seal.state_root().to_string(),
             rate: model.rate(number),
-            rate_before: model.rate(number.saturating_sub(1)),
+            rate_before: model.rate_before(number),
             due_in_s: due_in.map(|it| it.as_secs_f64()),
             target: target.0,
             clip_norm: clauses.clip_norm,

@@ -462,9 +462,10 @@ fn under_local_steps_owners_take_nesterovs_step_even_in_the_last_epoch_and_repli
     let model = Model::for_owners(named(&[("h.0.w", &[64, 32]), ("bias", &[7])]), falling);
     let mut run = Run::new(&model.with_local_steps(local).unwrap(), Format::F32);
     let (mut velocity, mut expected) = (0.0, 0.0);
-    for moved in [0.01, -0.02, 0.03, 0.02, 0.01] {
+    // The last epoch's steps begin at half of the rate.
+    for (moved, kept) in [(0.01, 0.5), (-0.02, 0.5), (0.03, 0.5), (0.02, 0.5), (0.01, 0.25)] {
         run.step(&vec![moved; model.parameters() as usize]);
-        velocity = 0.5 * velocity + moved;
+        velocity = kept * velocity + moved;
         expected -= 0.7 * (moved + 0.5 * velocity);
         assert!(run.weights().iter().all(|weight| (weight - expected).abs() < 1e-7), "{moved}");
     }

@@ -128,6 +128,15 @@ class LocalModel:
                 ours.detach().copy_(copies[tensor.offset].view(ours.shape))
         self._note_writes()
 
+    def has_rounded(self, values: Mapping[int, torch.Tensor]) -> bool:
+        """Whether the trained parameters are these flat `values`, by their offsets, in their present types."""
+        for tensor, ours in self._trained:
+            pieces = [(it.tensor, it.of(ours.detach().contiguous())) for it in self._pieces.get(tensor.name, [])]
+            for place, own in pieces or [(tensor, ours.detach())]:
+                if not torch.equal(values[place.offset].to(own).view(own.shape), own):
+                    return False
+        return True
+
     def _note_writes(self) -> None:
         self._trained_sums.renew()
         torch.clear_autocast_cache()

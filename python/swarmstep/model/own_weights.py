@@ -1,7 +1,7 @@
 """A trainer's own weights in a run with local steps, and the swarm's state from which they have moved.
 
 The model has room for only one of the two. It has the trainer's own while batches follow each other. When the user's
-code calls it or asks for its `state_dict` in between, they wait on the host and it gets the swarm's.
+code calls it, copies it or asks for its `state_dict` in between, they wait on the host and it gets the swarm's.
 """
 
 import threading
@@ -96,8 +96,11 @@ class OwnWeights:
         """Puts the swarm's state in the model, unless that is in mid-batch or the user has put other weights there."""
         with self.lock, arithmetic():
             self._unwatch()
-            if self.are_in_model and not self._is_in_use and not self._local.is_edited():
-                own = ((offset, it) for offset, it in self.find().items() if offset not in self._copies)
+            if not self.are_in_model or self._is_in_use or self._local.has_trained_edits():
+                return
+            # A model that has been cast or moved has other memory, and has left the `values` as they were.
+            if not self._local.is_edited() or self._local.has_rounded(self.values):
+                own = ((offset, it) for offset, it in self.values.items() if offset not in self._copies)
                 self._parked = {offset: it.to("cpu", copy=True) for offset, it in own}
                 self._local.load_trained(self.state)
 
@@ -122,11 +125,18 @@ class OwnWeights:
                 _watched.add(self)
                 # One hook for all modules costs nothing in a batch, and is no part of a compiled graph.
                 self._forward_hook = nn.modules.module.register_module_forward_pre_hook(_before_use)
+                vars(self._local.model)["__reduce_ex__"] = self._before_copy
 
     def _unwatch(self) -> None:
         _watched.discard(self)
+        vars(self._local.model).pop("__reduce_ex__", None)
         if self._forward_hook is not None:
             self._forward_hook.remove()
+
+    def _before_copy(self, protocol: int) -> object:
+        """`torch.save`, `pickle` and `copy.deepcopy` ask the model itself for this, before they read anything of it."""
+        self.show_state()
+        return self._local.model.__reduce_ex__(protocol)
 
     def are_of(self, module: nn.Module) -> bool:
         """Whether it is the model, a part of it or a wrapper around it."""

@@ -53,6 +53,8 @@ class LocalSteps(Sums):
         """The samples of this epoch that the first moments have."""
         self._is_just_cut = False
         self._at_cut: _Moments | None = None
+        self._share = 0.0
+        """This peer's usual part of an epoch, once it has had one."""
         self._last_batch = self._short_epochs = 0
         super().__init__(node, weights.lock)
 
@@ -66,8 +68,11 @@ class LocalSteps(Sums):
             self._weights.go_back()
             own, everybodys, peers = self._node.sealed_samples(turn)
             self._keep_moments_of(own if last is not None and last.tag == turn.epoch else 0)
-            self._warn_of_few_steps()
-            usual = turn.target * (own / everybodys if own else 1 / max(peers, 1))
+            self._warn_of_few_steps(turn)
+            if own:
+                # In short epochs shares swing from one to the next.
+                self._share = ((self._share or own / everybodys) + own / everybodys) / 2
+            usual = turn.target * (self._share or 1 / max(peers, 1))
             self.pace = Pace(self._aim, turn.target, usual, time.monotonic())
 
     def give_up(self, reason: str) -> None:
@@ -90,13 +95,14 @@ class LocalSteps(Sums):
                 rule.mean.zero_()
                 rule.mean_filled = 0.0
 
-    def _warn_of_few_steps(self) -> None:
-        is_short = 0 < self.pace.steps < self._aim / 2 and self._last_batch >= 2 * max(FEWEST_ROWS, self.pace.each)
-        self._short_epochs = self._short_epochs + 1 if is_short else 0
+    def _warn_of_few_steps(self, turn: _core.Turn) -> None:
+        self._short_epochs = self._short_epochs + 1 if 0 < self.pace.steps < self._aim / 2 else 0
         if self._short_epochs == SHORT_EPOCHS_BEFORE_WARNING:
+            advice = f"its batches should have about {math.ceil(self.pace.each)} rows, not {self._last_batch}"
+            if turn.batch_size or self._last_batch < 2 * max(FEWEST_ROWS, self.pace.each):
+                advice = "unless its machine is far slower than the others, the organiser should raise target_samples"
             warnings.warn(
-                f"this peer takes only {self.pace.steps} of the run's {self._aim} local steps, which slows the run's "
-                f"learning: its batches should have about {math.ceil(self.pace.each)} rows, not {self._last_batch}",
+                f"this peer takes only {self.pace.steps} of the run's {self._aim} local steps: {advice}",
                 stacklevel=7,
             )
 

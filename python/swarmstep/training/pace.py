@@ -6,6 +6,8 @@ SHORTEST_FORECAST_S = 3.0
 """Shorter epochs end at the peers' quotas, and their forecasts come too late to say much."""
 MOST_UNEVEN = 2.0
 """To make up for a wrong guess, a step may be so many times as large or as small as the epoch's mean."""
+DOUBLING_STEPS = 1 / 8
+"""Steps beyond the run's number double in size after each such share of it, so that they stay few."""
 FEWEST_ROWS = 2
 """Many programs squeeze a batch of one."""
 
@@ -28,8 +30,10 @@ class Pace:
             most = min(self.samples / spent_s * due_in_s, max(self._target - self.samples, 0))
             left = min(max(left, FORECAST_SLACK * most), most)
         mean, steps_left = max((self.samples + left) / self._aim, 1.0), self._aim - self.steps
-        wanted = (self.waiting + left) / steps_left if steps_left > 0 else mean
-        self.each = min(max(wanted, mean / MOST_UNEVEN), mean * MOST_UNEVEN)
+        if steps_left > 0:
+            self.each = min(max((self.waiting + left) / steps_left, mean / MOST_UNEVEN), mean * MOST_UNEVEN)
+        else:
+            self.each = mean * 2 ** (-steps_left / (DOUBLING_STEPS * self._aim))
 
     def add(self, samples: int) -> bool:
         """Counts a batch, and says whether it ends a step."""

@@ -49,7 +49,7 @@ pub struct Changes {
     /// How gradients and updates travel
     #[arg(long)]
     codec: Option<Codec>,
-    /// Clip each epoch's mean gradient to this norm
+    /// Clip each epoch's mean gradient, or under local steps each batch's, to this norm
     #[arg(long, value_name = "NORM", allow_negative_numbers = true)]
     clip_norm: Option<f64>,
     /// Stop clipping

@@ -14,7 +14,7 @@ const LEAST_MEAN_SQUARE: f32 = 1e-20;
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Averages {
     means: Vec<f32>,
-    /// Adam's of each squared gradient, or Muon's of each output's mean squared step.
+    /// Adam's of each squared gradient, or Muon's of each output's mean squared step. An outer step keeps its size here.
     squares: Vec<f32>,
 }
 
@@ -27,7 +27,7 @@ impl Averages {
     pub fn lens_for(piece: &Piece) -> [usize; 2] {
         match piece.rule {
             Rule::Adam(_) => [piece.span.len(); 2],
-            Rule::Outer(_) => [piece.span.len(), 0],
+            Rule::Outer(_) => [piece.span.len(), 1],
             Rule::Muon(muon, rows) => [piece.span.len(), if muon.transposed { rows.width } else { rows.count }],
         }
     }
@@ -45,7 +45,7 @@ impl Averages {
                 values.iter_mut().for_each(|value| *value = value.clamp(-LARGEST_GRADIENT, LARGEST_GRADIENT));
                 match piece.rule {
                     Rule::Adam(adam) => self.adam(adam, values, size, count),
-                    Rule::Outer(local) => local.turn_into_step(values, &mut self.means),
+                    Rule::Outer(local) => local.turn_into_step(values, &mut self.means, size, &mut self.squares[0]),
                     Rule::Muon(muon, rows) => self.muon(muon, rows, values, size, threads),
                 }
             },

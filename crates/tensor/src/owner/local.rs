@@ -46,6 +46,11 @@ impl LocalSteps {
         codec.bytes(Stage::Update, Model::MAX_CHUNK_LEN) >= Model::MAX_CHUNK_LEN / 4
     }
 
+    /// The least target with which one trainer can take them all. A batch has two rows or more.
+    pub fn fewest_samples(&self) -> u64 {
+        2 * u64::from(self.steps)
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
         (1..=Self::MAX_STEPS).contains(&self.steps)
             && (f64::MIN_POSITIVE..=Self::MAX_RATE).contains(&self.rate)
@@ -58,10 +63,14 @@ impl LocalSteps {
     }
 
     /// Takes in the mean movement in `values`, and leaves there what is to be subtracted from the weights.
-    pub(super) fn turn_into_step(&self, values: &mut [f32], velocities: &mut [f32]) {
+    ///
+    /// The momentum shrinks as a full step's `size` does, so that a lower rate holds at once.
+    pub(super) fn turn_into_step(&self, values: &mut [f32], velocities: &mut [f32], size: f32, last_size: &mut f32) {
         let (rate, momentum) = (self.rate as f32, self.momentum as f32);
+        let kept = if size < *last_size { momentum * size / *last_size } else { momentum };
+        *last_size = size;
         for (value, velocity) in values.iter_mut().zip(velocities) {
-            *velocity = flushed(momentum * *velocity + *value);
+            *velocity = flushed(kept * *velocity + *value);
             *value = rate * (*value + momentum * *velocity);
         }
     }
@@ -111,9 +120,14 @@ impl Model {
         Some(self.clone().with_groups(self.groups().iter().map(group).collect::<Option<_>>()?))
     }
 
-    /// The highest rate of the inner steps that lead to step `number`. They go from the last step's rate to this one's.
+    /// The rate from which the local steps that lead to step `number` go to that step's. It is by the present schedule, so
+    /// that a new one holds from the first of them.
+    pub fn rate_before(&self, number: u64) -> f64 {
+        self.schedule().rate(number.saturating_sub(1).saturating_add(self.steps_before().schedule))
+    }
+
+    /// The rate of step `number`, or the highest of the local steps that lead to it.
     pub(super) fn highest_rate(&self, number: u64) -> f64 {
-        let before = self.local_steps().map_or(0.0, |_| self.rate(number.saturating_sub(1)));
-        self.rate(number).max(before)
+        self.local_steps().map_or(self.rate(number), |_| self.rate(number).max(self.rate_before(number)))
     }
 }

@@ -126,6 +126,8 @@ pub enum AmendmentError {
     Curve,
     #[error("the target must be between 1 and {0} samples, which is a quarter of the rows if the run names those")]
     Target(u64),
+    #[error("the target is of all of an epoch's local steps, so it must be at least {0} samples")]
+    TargetUnderLocalSteps(u64),
     #[error("a `trellis`, `factored` or `fitted` codec is only for a run with Muon")]
     Codec,
     #[error("local steps need two bits or more on the way down: choose a codec such as rot1-2, rot2-4 or int8")]
@@ -147,11 +149,15 @@ impl Change {
     pub fn check(self, charter: &Charter) -> Result<(), AmendmentError> {
         let most_samples = charter.rows.map_or(u64::MAX, |rows| rows / Charter::fewest_rows(Samples(1)));
         let most_samples = most_samples.min(Charter::MAX_TARGET.0);
+        let fewest_samples = charter.model.local_steps().map_or(1, |local| local.fewest_samples());
         let most_rows = Charter::largest_batch(charter.original().target, charter.rows);
         let is_rate = |rate: f64| (0.0..f64::INFINITY).contains(&rate);
         let (is_sound, error) = match self {
             Self::PeakRate(rate) => (rate > 0.0 && charter.model.bears_rate(rate), AmendmentError::Rate),
             Self::Curve { decay, .. } => (decay.is_valid(), AmendmentError::Curve),
+            Self::Target(target) if (1..fewest_samples).contains(&target.0) => {
+                (false, AmendmentError::TargetUnderLocalSteps(fewest_samples))
+            }
             Self::Target(target) => ((1..=most_samples).contains(&target.0), AmendmentError::Target(most_samples)),
             Self::Codec(codec) if charter.model.local_steps().is_some() => {
                 (LocalSteps::bears(codec), AmendmentError::CodecUnderLocalSteps)
