@@ -100,7 +100,7 @@ def main() -> None:
     parser.add_argument("out", type=Path, help="a new folder")
     parser.add_argument("--text", type=Path, default=Path("/usr/share/dictd/gcide.dict.dz"))
     parser.add_argument("--local-steps", type=int)
-    parser.add_argument("--codec", default="rot1-2", help="factored, or rotU-D")
+    parser.add_argument("--codec", default="rot2-2", help="factored, or rotU-D")
     parser.add_argument("--steps", type=int, default=1024, help="in the whole run")
     parser.add_argument("--rows", type=int, default=256, help="in one step")
     parser.add_argument("--step-s", type=float, default=0.7, help="how long all volunteers together take for that")

@@ -19,7 +19,7 @@ const LADDER: [Codec; 4] = [
     Codec::Rot { up: Bits::Two, down: Bits::Four },
 ];
 /// See journal/local-steps.md.
-const FOR_LOCAL_STEPS: Codec = Codec::Rot { up: Bits::One, down: Bits::Two };
+const FOR_LOCAL_STEPS: Codec = Codec::Rot { up: Bits::Two, down: Bits::Two };
 /// An epoch that is this short already would gain too little from the ladder's next rung.
 const SHORT_EPOCH: Duration = Duration::from_secs(10);
 

@@ -26,6 +26,11 @@ class Checksums:
         self._tensors = tensors
         self.note_move()
         self.renew()
+        self._original = self._first, self._first_on_host
+
+    def go_back(self) -> None:
+        """They have been given their first values again."""
+        self._first, self._first_on_host = self._original
 
     def renew(self) -> None:
         """They have been written to on purpose."""

@@ -102,10 +102,11 @@ class LocalModel:
         self._is_loaded, self.has_stale_frozen, self._loaded_kinds = True, False, self._current_kinds()
 
     def load_trained(self, parameters: _core.Plane) -> None:
-        """Writes only a state's trained parameters."""
+        """Writes the trained parameters of the state that was loaded last."""
         for tensor, ours in self._trained:
             self._load_one(parameters, tensor, ours)
-        self._note_writes()
+        self._trained_sums.go_back()
+        torch.clear_autocast_cache()
 
     def trained_memory(self) -> Iterator[tuple[Tensor, torch.device, torch.Tensor | None]]:
         """Each of the run's trained tensors that is here, with its device, and its memory if that is flat `float32`."""
@@ -126,7 +127,8 @@ class LocalModel:
                 ours.detach().copy_(whole)
             elif tensor.offset in copies:
                 ours.detach().copy_(copies[tensor.offset].view(ours.shape))
-        self._note_writes()
+        self._trained_sums.renew()
+        torch.clear_autocast_cache()
 
     def has_rounded(self, values: Mapping[int, torch.Tensor]) -> bool:
         """Whether the trained parameters are these flat `values`, by their offsets, in their present types."""
@@ -136,10 +138,6 @@ class LocalModel:
                 if not torch.equal(values[place.offset].to(own).view(own.shape), own):
                     return False
         return True
-
-    def _note_writes(self) -> None:
-        self._trained_sums.renew()
-        torch.clear_autocast_cache()
 
     def has_trained_edits(self) -> bool:
         """As `is_edited`, for another thread than the loop's."""

@@ -298,7 +298,7 @@ mod tests {
         let capped = with(Some(1000), 1500.0, 12);
         assert!(capped.contains("`local_steps = 32` and `target_samples = 1048576`"), "{capped}");
         assert!(!capped.contains("needs target_samples") && !capped.contains("still over"), "{capped}");
-        assert!(with(Some(200), 1500.0, 12).contains("`local_steps = 64`"));
+        assert!(with(Some(250), 1500.0, 12).contains("`local_steps = 64`"));
         assert!(with(Some(100), 1500.0, 12).contains("still over"));
         assert!(with(None, 10_000.0, 12).contains("are recommended"));
         assert!(!with(None, 1500.0, 12).contains("local_steps") && !with(Some(1000), 10.0, 12).contains("local_steps"));

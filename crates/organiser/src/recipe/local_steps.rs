@@ -21,7 +21,7 @@ pub(super) fn resolve(file: &File) -> Result<Option<LocalSteps>, Mistake> {
     let least = u64::from(steps) * file.batch_size.as_ref().map_or(1, |rows| *rows.get_ref());
     checked(Some(&file.target_samples), "target_samples", rule, |&samples| samples / 2 >= least)?;
     checked(file.staleness.as_ref(), "staleness", "0 with `local_steps`, or left out", |&epochs| epochs == 0)?;
-    let rule = "one with two bits or more on the way down with `local_steps`, such as rot1-2, rot2-4 or int8";
+    let rule = "one with two bits or more on the way down with `local_steps`, such as rot2-2, rot2-4 or int8";
     checked(file.codec.as_ref(), "codec", rule, |&codec| LocalSteps::bears(codec))?;
     checked(keys.lookahead.as_ref(), "lookahead", "left out with `local_steps`", |_| false)?;
     checked(keys.cautious.as_ref(), "cautious", "left out with `local_steps`", |&it| !it)?;

@@ -130,7 +130,7 @@ pub enum AmendmentError {
     TargetUnderLocalSteps(u64),
     #[error("a `trellis`, `factored` or `fitted` codec is only for a run with Muon")]
     Codec,
-    #[error("local steps need two bits or more on the way down: choose a codec such as rot1-2, rot2-4 or int8")]
+    #[error("local steps need two bits or more on the way down: choose a codec such as rot2-2, rot2-4 or int8")]
     CodecUnderLocalSteps,
     #[error("the norm to clip to must be a finite number above 0")]
     ClipNorm,
