@@ -22,6 +22,9 @@ _WORDS = {8: torch.int64, 4: torch.int32, 2: torch.int16, 1: torch.uint8}
 class Checksums:
     """Of some tensors' bits as they are now. Comparing reads each once, on its own device."""
 
+    _first: list[Tensor]
+    _first_on_host: bytes
+
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         self._tensors = tensors
         self.note_move()
