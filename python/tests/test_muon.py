@@ -67,12 +67,13 @@ def test_a_transformer_takes_pytorchs_steps_under_clipping_and_is_exported_and_r
     assert all(torch.equal(values, exported[key]) for key, values in reference.state_dict().items())
 
 
-def test_three_peers_learn_through_coded_steps_and_stay_bit_identical_when_the_owner_is_killed(office):
+@pytest.mark.parametrize("codec", ["fitted", "trellis"])
+def test_three_peers_learn_through_coded_steps_and_stay_bit_identical_when_the_owner_is_killed(office, codec):
     (office.folder / "text").write_bytes((ROOT / "LICENSE").read_bytes() * 20)
     data, held_out = text.load(office.folder / "text", SHAPE.context_bytes)
     torch.manual_seed(0)
     model = GPT(SHAPE)
-    office.init(model, MUON, target_samples=96, rows=len(data), staleness=1, codec="fitted", clip_norm=1.0)
+    office.init(model, MUON, target_samples=96, rows=len(data), staleness=1, codec=codec, clip_norm=1.0)
     first = Volunteer(office, "first", 8)
     living = [first, *(Volunteer(office, name, 8, first["address"]) for name in ("ada", "ben"))]
 

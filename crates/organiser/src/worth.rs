@@ -13,9 +13,9 @@ use crate::{Estimate, Volunteers, codec_for};
 pub(crate) const MUON_CODECS: [(Codec, f64); 5] = [
     (Codec::F32, 1.0),
     (Codec::Int8, 1.0),
-    (Codec::Fitted { finest: Format::Trellis(Size::B320) }, 0.85),
-    (Codec::Fitted { finest: Format::Trellis(Size::B220) }, 0.75),
-    (Codec::TRELLIS, 0.55),
+    (Codec::Fitted { finest: Format::Trellis(Size::B320) }, 0.8),
+    (Codec::Fitted { finest: Format::Trellis(Size::B220) }, 0.73),
+    (Codec::TRELLIS, 0.5),
 ];
 /// What staleness 1 leaves of that.
 const STALE_WORTH: f64 = 0.9;

@@ -311,13 +311,13 @@ fn group_of(model: &swarmstep_tensor::Model, name: &str) -> ParameterGroup {
 
 #[test]
 fn muon_takes_the_matrices_and_adam_the_rest_and_a_state_is_the_weights() {
-    let model = load_muon("codec = 'fitted'", "");
+    let model = load_muon("codec = 'fitted'\nstaleness = 0", "");
     let groups = ["up.weight", "wpe.weight", "layer.bias"].map(|name| group_of(&model, name));
     assert_eq!(groups, [Role::MATRIX, Role::Table, Role::Vector].map(Role::group));
     assert_eq!((&*model.tensors()[0].name, model.schedule().peak_rate), ("up.weight", Muon::DEFAULT_RATE));
     assert_eq!((model.state_values(), model.averaged().count()), (model.parameters() + model.fixed_values(), 1));
     let lookahead = |keys| group_of(&load_muon(keys, ""), "up.weight").optimizer.feedback().unwrap().lookahead;
-    assert_eq!(["staleness = 0", "staleness = 1"].map(lookahead), [0.0, 1.0]);
+    assert_eq!(["staleness = 0", "staleness = 1", "codec = 'trellis'"].map(lookahead), [0.0, 1.0, 4.0]);
 }
 
 #[test]

@@ -274,7 +274,7 @@ mod tests {
         let with =
             |samples_per_s| said(with_owners(&adamw(95)), 100, Volunteers { samples_per_s, ..Default::default() });
         let (unknown, slow) = (with(None), with(Some(100.0)));
-        assert!(unknown.contains("codec trellis and staleness 1, an epoch teaches about 50%"), "{unknown}");
+        assert!(unknown.contains("codec trellis and staleness 1, an epoch teaches about 45%"), "{unknown}");
         assert!(unknown.contains("Give `samples_per_s`") && !unknown.contains("hours to"), "{unknown}");
         assert!(slow.contains("trellis      0.96 at staleness 0, 1.00 at staleness 1\n"), "{slow}");
         assert!(

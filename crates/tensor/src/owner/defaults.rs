@@ -18,13 +18,13 @@ impl Feedback {
         Self { lookahead, keep: 0.99, limit: 6.0 + 2.0 * lookahead }
     }
 
-    /// One step makes up for late gradients, and two for the lag of a coarse code.
+    /// For a model whose run has no codec yet.
     pub const DEFAULT: Self = Self::looking_ahead(3.0);
 
-    /// The default where gradients are up to `staleness` steps late, and steps travel in `format`.
+    /// The default where gradients are up to `staleness` steps late, and steps travel in `format`. A code that adds a
+    /// variance of v sends 1 / (1 + v) of what is left at each step, and so makes steps v late. That is rounded up.
     pub fn suited_to(staleness: u8, format: Format) -> Self {
-        let is_coarse = format.bytes(Model::MAX_CHUNK_LEN) < Model::MAX_CHUNK_LEN / 8;
-        Self::looking_ahead(f64::from(staleness) + if is_coarse { Self::DEFAULT.lookahead - 1.0 } else { 0.0 })
+        Self::looking_ahead(f64::from(staleness) + (2.0 * f64::from(format.added_variance())).ceil() / 2.0)
     }
 }
 
