@@ -43,7 +43,9 @@ impl LocalSteps {
 
     /// Whether a codec's updates are fine enough. There are so few that what one leaves out is made up for too late.
     pub fn bears(codec: Codec) -> bool {
-        codec.bytes(Stage::Update, Model::MAX_CHUNK_LEN) >= Model::MAX_CHUNK_LEN / 4
+        // Local steps have not been tried with a format for each contribution.
+        !matches!(codec, Codec::Fitted { .. })
+            && codec.bytes(Stage::Update, Model::MAX_CHUNK_LEN) >= Model::MAX_CHUNK_LEN / 4
     }
 
     /// The least target with which one trainer can take them all. A batch has two rows or more.
