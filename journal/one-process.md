@@ -1,12 +1,12 @@
 # Holding the recipe to one process
 
 [The first gate](loss-gate.md) held Muon with `factored` to AdamW with `rot2-4`, and it passed. Both were stale and coded, so that hid what they lose together. The reference is now one process:
-exact gradients, no staleness, no lost shards, and the same search over its settings. **`factored` fails: it ends 5.8 to 6.6% higher, where 2% is allowed.** The gap has been taken apart, and not yet closed.
+exact gradients, no staleness, no lost shards, and the same search over its settings. **`factored` fails: it ends 5.8 to 6.6% higher, where 2% is allowed.** The gap has been taken apart, and [`trellis`](trellis.md) has since narrowed it.
 
 ## The trials
 
 A GPT of width 64 and two layers (164,000 parameters), 512 sub-word tokens, rows of 32, 80 contributors and 1,000 epochs. The text is the first gate's. The two batches have 0.028 and 0.11 tokens
-for each parameter, where lexicon-400m has 0.021 at 8,192 samples and 0.085 at 32,768. [one-process.csv](one-process.csv) has every run, and [gate.plan](../bench/gate/gate.plan) makes them.
+for each parameter, where lexicon-400m has 0.021 at 8,192 samples and 0.085 at 32,768. [one-process.csv](one-process.csv) has every run, and db21311a's gate.plan makes them.
 
 | held-out nats a token | 4,700 tokens | over the row "one process at its rates" | 19,000 tokens |
 | --- | --- | --- | --- |

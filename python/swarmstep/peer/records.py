@@ -108,7 +108,7 @@ class Contribution:
     loss: float | None
     weight: float
     """What it weighs in the epoch's mean: the sum of its batches' weights, which by default are their samples.
-    A `factored` or `fitted` codec divides that by 1 plus the variance that the contribution's format adds."""
+    A `trellis`, `factored` or `fitted` codec divides that by 1 plus the variance that its format adds."""
 
     @property
     def ids(self) -> list[int]:
