@@ -61,11 +61,11 @@ It now trains with the product's own code, and counts the bytes. [trellis.csv](t
 | one process; a second seed | 2.998; 2.995 | 2.731 | 2.538 |
 | the uploads alone: `factored` | 3.203, +6.8% | 2.886, +5.7% | |
 | the uploads alone: `trellis` | 3.122, +4.1%; 3.117 | 2.844, +4.1% | 2.662, +4.9% |
-| staleness alone | 3.022, +0.8% | | |
+| staleness alone | 3.022, +0.8% | | 2.610, +2.8% |
 | staleness and the step's code | 3.049, +1.7% | 2.800, +2.5% | 2.664, +5.0% |
 | **all of it: `factored`** | 3.219, +7.4%; 3.212 | 2.934, +7.4% | 2.817, +11.0% |
 | **all of it: `trellis`,** with the same settings | 3.172, +5.8%; 3.162 | 2.896, +6.0% | 2.797, +10.2% |
-| the best of its other settings, all with a longer lookahead | 3.150, +5.1% | 2.884, +5.6% | 2.775, +9.3% |
+| the best of its other settings, all with a longer lookahead | 3.150, +5.1% | 2.884, +5.6% | 2.775, +9.4% |
 
 The narrow model flatters `trellis`: the product's `factored` finds no room for a factor there, and tables are two fifths of it. The uploads' part hardly changes with the width.
 The step's part grows from left to right, mostly since the runs get shorter and their batches larger: at width 64, with 400 epochs and the last column's batch, it is 3.7%. It hides most of the code's gain there, and `factored` at its best of two is 2.801.
@@ -91,7 +91,7 @@ That is twice `factored`'s, and over the 2 ns that we had hoped for. The search 
 
 - **A step of 1 of 32** costs 0.5% more than 1 of 16 at the best lookahead, and 1.2% at the usual one. A trellis step of 0.4 bits was no better than 1 of 16 at width 64, where rows' levels take a third of it.
 - **The keepers' settings** are flat. With exact uploads, sending 1.6 times the step's best fit, Nesterov's share at 0.85 and keeping 0.9 of the unsent step each gained about 0.008. With coded uploads none did.
-  Momentum 0.97, other betas and no caution did not help either. A longer lookahead gained 0.004 and 0.011 in two pairs of runs, so it now follows the code's lag: 4 for 3.
+  Momentum 0.97, other betas and no caution did not help either. A longer lookahead gained 0.004 and 0.011 in two pairs of runs, so it now follows the code's lag: 4 for 3. At width 256, 5.5 was no better than 3.
 - **Shared whitening** would gain another 0.013 here, and more at a real width. It would be state that every contributor and keeper must agree on, and some 10,000 operations a value. It was not built.
 
 ## What stands in the way
