@@ -29,6 +29,13 @@ cautious = false
 """
 
 
+def with_square_matrices(tensors: dict[str, Values]) -> dict[str, Values]:
+    """Joins Muon's matrices in pairs, since only sides of 256 or more are multiplied in integers."""
+    names = list(tensors)
+    square = {it: np.zeros((WIDTH, WIDTH), np.float32) for it in names[:MUON_MATRICES:2]}
+    return square | {it: tensors[it] for it in names[MUON_MATRICES:]}
+
+
 def parts(seed: int, tag: int) -> tuple[Values, Values]:
     """A batch's gradient is the sum of these: the strong part and the weak one."""
     own = np.random.default_rng(seed)

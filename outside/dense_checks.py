@@ -12,6 +12,7 @@ from .record import Event
 
 VARIANCES = [0.13, 0.57, 0.86, 1.52, 2.72, 4.85, 7, 8.6, 12]
 """What each format adds, by docs/organiser.md."""
+TRELLIS_VARIANCES = [0.03, 0.1, 0.24, 0.44, 0.72, 1.3, 2.3, 3.2, 4.4, 6.5]
 SENT_AT_ONCE = 1 / (1 + 2.72)
 """The share of a step that its code, `1of16`, sends in its own epoch. The rest is carried."""
 ERRORS = 7
@@ -78,11 +79,12 @@ def _samples(contribution: Event) -> int:
 
 def dense_steps_have_each_contribution_by_its_weight(history: History) -> Iterator[str]:
     """In every matrix, both its factors and what they leave. Batches that the seal does not list must be absent."""
-    gains = []
+    gains, is_trellis = [], history.of("run")[0].get("codec") == "trellis"
+    variances = TRELLIS_VARIANCES if is_trellis else VARIANCES
     for seal in history.updates if history.of("run")[0].get("is_dense") else []:
         for it in seal["contributions"]:
             samples = _samples(it)
-            if not np.isclose(samples / it["weight"], np.add(1, VARIANCES), 0.01).any():
+            if not np.isclose(samples / it["weight"], np.add(1, variances), 0.01).any():
                 yield f"in epoch {seal['epoch']}, {samples} samples weigh {it['weight']:.2f}, which fits no format"
         if history.matrix is None or history.change(seal) is None:
             continue
@@ -94,12 +96,17 @@ def dense_steps_have_each_contribution_by_its_weight(history: History) -> Iterat
         absent = [share * len(it["ids"]) * dense.parts(it["seed"], it["tag"])[0] for it in left_out[:4]]
         fit = Fit.of(linear / dense.RATE, [it[dense.MUON_MATRICES :] for it in parts + absent])
         yield from (f"epoch {seal['epoch']} has {it}" for it in fit.misses([1] * len(parts) + [0] * len(absent)))
-        exact = muons_step(np.sum([it[: dense.MUON_MATRICES] for it in parts], 0))
+        mean = np.sum([it[: dense.MUON_MATRICES] for it in parts], 0)
+        exact = muons_step(mean.reshape(-1, dense.WIDTH, dense.WIDTH) if is_trellis else mean)
         amount = np.vdot(by_muon, exact) / np.vdot(exact, exact)
         gains.append(amount / share_without_factors(seal))
         if not (gains[-1] > 0.8 and amount < 1 + BIAS):
             yield f"epoch {seal['epoch']} has {amount:.2f} of Muon's exact step"
-    if history.of("run")[0].get("is_dense") and not np.quantile(gains or [0], 0.75) > 1.3:
+    if is_trellis:
+        mixes = [{round(_samples(it) / it["weight"], 2) for it in seal["contributions"]} for seal in history.updates]
+        if not gains or sum(len(it) > 1 for it in mixes) < 3:
+            yield "hardly an epoch has mixed formats, so the case has not tested those"
+    elif history.of("run")[0].get("is_dense") and not np.quantile(gains or [0], 0.75) > 1.3:
         yield "the steps are no better than without factors, so the case has not tested those"
 
 

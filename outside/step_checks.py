@@ -34,6 +34,14 @@ def owners_steps_follow_their_own_branchs_gradients(history: History) -> Iterato
         yield f"the median cosine between a step and its batches' mean is {np.median(cosines):.2f}"
 
 
+def answers_are_sealed_states(history: History) -> Iterator[str]:
+    """A step spreads before it is sealed, and a trainer may take steps of its own. No user may be given either."""
+    sealed = {(it["epoch"], it["state_hash"]) for it in history.of("seal")}
+    for it in history.answers:
+        if it["epoch"] and (it["epoch"], it["state_hash"]) not in sealed:
+            yield f"peer {it['peer']} told epoch {it['epoch']} with a state that no seal of that epoch names"
+
+
 def cuts_really_cut(history: History) -> Iterator[str]:
     """This checks the rig. In a cut no peer sees a batch counted that was handed in on another side since it began."""
     for cut, end in itertools.pairwise(history.of("cut") + history.events[-1:]):
@@ -56,5 +64,6 @@ def a_restart_costs_no_download(history: History) -> Iterator[str]:
 STEP_CHECKS: list[Check] = [
     a_restart_costs_no_download,
     owners_steps_follow_their_own_branchs_gradients,
+    answers_are_sealed_states,
     cuts_really_cut,
 ]

@@ -12,7 +12,6 @@ from swarmstep.training.learner import Drawn, Learner
 
 from . import ledger
 
-HEIGHT = 16
 ROWS = 1_000_000
 
 
@@ -24,8 +23,8 @@ def _loss(model: Any, batch: tuple[ledger.Values, float, float]) -> tuple[torch.
 
 
 class TorchPeer:
-    def __init__(self, invitation: str, keep_parameters: bool, **settings: Any) -> None:
-        self._model = torch.nn.ParameterDict({"ledger": torch.zeros(HEIGHT, ledger.COLUMNS)})
+    def __init__(self, invitation: str, height: int, keep_parameters: bool, **settings: Any) -> None:
+        self._model = torch.nn.ParameterDict({"ledger": torch.zeros(height, ledger.COLUMNS)})
         self._optimizer = swarmstep.Optimizer(self._model, invitation, **settings)
         self._learner = Learner(self._optimizer, _loss, range(ROWS), 1, experiments=False)
 
@@ -34,7 +33,8 @@ class TorchPeer:
 
     @property
     def parameters(self) -> Any:
-        return self._model["ledger"].detach().numpy().flatten()
+        """With local steps, `state_dict` is promised to give the swarm's weights, and not the trainer's own."""
+        return self._model.state_dict()["ledger"].numpy().flatten()
 
     def draw(self, count: int) -> swarmstep.Batch:
         self._learner.batch_size = count
