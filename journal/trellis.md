@@ -59,7 +59,7 @@ It now trains with the product's own code, and counts the bytes. [trellis.csv](t
 | held-out loss, and over one process | width 64, 1,000 epochs | width 128, 600 epochs | width 256, 400 epochs |
 | --- | --- | --- | --- |
 | one process; a second seed | 2.998; 2.995 | 2.731 | 2.538 |
-| the uploads alone: `factored` | 3.203, +6.8% | 2.886, +5.7% | |
+| the uploads alone: `factored` | 3.203, +6.8% | 2.886, +5.7% | 2.697, +6.3% |
 | the uploads alone: `trellis` | 3.122, +4.1%; 3.117 | 2.844, +4.1% | 2.662, +4.9% |
 | staleness alone | 3.022, +0.8% | | 2.610, +2.8% |
 | staleness and the step's code | 3.049, +1.7% | 2.800, +2.5% | 2.664, +5.0% |
@@ -85,7 +85,14 @@ The step's part grows from left to right, mostly since the runs get shorter and 
 | AVX-512: `factored`, `trellis` | 1.2, 2.8 | 1.8, 4.2 | 2.0, 6.0 | 0.33, 0.60 | 0.41, 0.77 |
 | AVX2 | 2.0, 4.3 | 3.9, 8.7 | 3.1, 10.5 | 0.55, 1.2 | 0.85, 1.4 |
 
-That is twice `factored`'s, and over the 2 ns that we had hoped for. The search itself is 1.3 ns at 0.95 bits. The simulator charges the AVX2 figures. The club of twelve made 120 epochs an hour for 129 in one short run, with an earlier planner.
+That is twice `factored`'s, and over the 2 ns that we had hoped for. The search itself is 1.3 ns at 0.95 bits. The simulator charges the AVX2 figures.
+
+| simulated for 100 s, 128 online, one seed: `factored`, `trellis` | epochs an hour | effective samples an epoch, by nominal variances |
+| --- | --- | --- |
+| lexicon-400m at 32,768 samples | 214, 215 | 2,569, 2,994 |
+| at 8,192 | 464, 430 | 579, 634 |
+
+So at 8,192 the two are level on paper, and `trellis` is ahead only by what its units and rates gain beyond the nominal variances. The club of twelve made 120 epochs an hour for 129, in one run with an earlier planner.
 
 ## What failed
 
