@@ -18,7 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::quic::without_poisoning;
 
 /// Well under the queue that senders aim at, and what Linux's least socket buffer holds of a gigabit.
-const TURN: Duration = Duration::from_millis(4);
+const TURN: Duration = Duration::from_millis(2);
 /// A thread that has been idle may take so many turns at once, so that a chain of messages is not held up.
 const SPARE_TURNS: u32 = 8;
 /// The protocol has its say after so many tasks. It must be able to take all the frames that those can have read, or on

@@ -12,9 +12,9 @@ use noq_proto::crypto::{
 use noq_proto::transport_parameters::TransportParameters;
 use noq_proto::{ConnectError, ConnectionId, Side, TransportError, TransportErrorCode, VarInt};
 
-const PACKETS_PER_ACK: u32 = 16;
+const PACKETS_PER_ACK: u32 = 8;
 /// From an end that writes no [stamps](super::stamps), a longer wait would look like a queue.
-const LONGEST_WAIT: Duration = Duration::from_millis(25);
+const LONGEST_WAIT: Duration = Duration::from_millis(10);
 /// The id of `max_ack_delay` (RFC 9000), which is left out if it has its usual 25 ms.
 const MAX_ACK_DELAY: u64 = 0x0b;
 
