@@ -2,7 +2,7 @@
 
 /// The Python package links this crate, and so has it too.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: swarmstep_node::Allocator = swarmstep_node::Allocator;
 
 /// Makes all threads allocate from one pool. Call it before any thread is started.
 ///
