@@ -117,7 +117,7 @@ poisoned peer was never refused. LATE 47 was chance: it shows in about one seed 
 - **noq 1.7.0 panics** (`advance out of bounds`) when a batch begins with a short packet of the handshake and the next does
   not fit in its size. It aborted one test on a loaded machine, and 200 handshakes at 30% loss showed it at once. Packets now go one
   by one until 16 kB are acknowledged. By reading, asking for fewer acknowledgements also lets a stranger cause a panic, with a large
-  `min_ack_delay`, so we do not ask. That costs processor time.
+  `min_ack_delay`, so we did not ask. [TLS now refuses that](network-costs.md), and we do.
 - **A connection's own window collapsed under random loss,** since any passing delay of 40 ms made a loss look like
   congestion: a fibre peer carried 40 of 300 Mbit/s. The steady floods of the paused-time tests had hidden that.
 - **A starved machine looks like a queue.** With 26 peers and ten busy loops on two cores, epochs took 2.6 s against TCP's 1.9.
