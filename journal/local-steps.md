@@ -24,7 +24,7 @@ A tester who had only the guide found three silent faults. After `amend --lr` th
 ## Trials in one process
 
 `python -m bench.local_steps.trial`: the gate's GPT of width 64, 1,024 steps of 8,192 tokens, eight equal peers and 32 local steps. One run each, so differences under 0.01 say little.
-All but the last row of this table had `shrinks=0`.
+All but the last row of this table had `shrinks=0`, and all ran on the gate's earlier imitation of the codes.
 
 | | held-out loss |
 | --- | --- |

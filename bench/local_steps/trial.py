@@ -2,7 +2,8 @@
 
     python -m bench.local_steps.trial TOKENS "way=local steps=32" "way=swarm up=1+ down=1/16" "way=one"
 
-Each argument is one trial, and names the `Settings` that differ. TOKENS is from `bench.gate.text`.
+Each argument is one trial, and names the `Settings` that differ. TOKENS is from `bench.gate.text`, and the codes
+need `cargo build -p swarmstep-tensor --example codes`.
 """
 
 import sys

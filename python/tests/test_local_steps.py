@@ -313,6 +313,36 @@ def test_an_amended_rate_holds_from_its_first_epoch_and_what_does_not_suit_local
     assert (states[1] - states[0]).abs().mean() > 5e-3 and 0 < (states[-1] - states[-2]).abs().mean() < 3 * STEPS * 1e-5
 
 
+def test_a_lowered_rate_holds_in_the_first_epoch_after_a_rollback_to_before_it(office):
+    office.init(model := network(), "[optimizer]\nlr = 0.01\n", **KEYS | {"checkpoint_every": 1})
+    first, states, seals = office.first(model), {}, []
+    for name in "ab":
+        office.join(name, first.address)
+    words = "--dir", office.dir, "--peer", first.address, "--yes"
+
+    def train():
+        with suppress(swarmstep.StoppedError):
+            for _ in first.minimize(tokens_loss, ROWS, BATCH):
+                if first.state_hash not in states:
+                    states[first.state_hash] = model[1].weight.detach().clone()
+                seals.extend(first.seals())
+                time.sleep(0.05)
+
+    def states_after(steps):
+        return [states[it.state] for it in list(seals) if it.steps == steps and it.contributions and it.state in states]
+
+    with ThreadPoolExecutor() as pool, first:
+        training = pool.submit(train)
+        saved = wait_until(lambda: first.saved)
+        wait_until(lambda: states_after(saved + 1))
+        command("amend", *words, "--lr", 1e-5)
+        wait_until(lambda: first.param_groups[0]["lr"] == 1e-5)
+        command("rollback", "--to", saved, *words)
+        wait_until(lambda: len(states_after(saved + 1)) > 1)
+    training.result()
+    assert 0 < (states_after(saved + 1)[1] - states_after(saved)[0]).abs().mean() < 3 * STEPS * 1e-5
+
+
 def test_an_export_in_mid_epoch_is_the_swarms_state_and_a_run_that_resumes_it_is_told_of_its_steps(office):
     (record := alone(office, checkpoint_every=1)).train(2)
     next(islice(loop := record.optimizer.minimize(tokens_loss, ROWS, BATCH), 3, None))
