@@ -128,13 +128,13 @@ impl Network {
 
     fn begin_dial(&mut self, now: Duration, machine: usize, address: SocketAddr, dial: Dial) {
         let sockets = self.sockets(machine);
-        if let Some(under_way) = sockets.dials.get_mut(&address) {
+        if let Some(under_way) = sockets.dials.get_mut(&(address, dial.punches)) {
             (under_way.greets, under_way.is_try) = (under_way.greets || dial.greets, false);
             return;
         }
         let (id, is_punched) = (sockets.id, dial.punches);
         let Some(listener) = machine_at(&self.hosts, address).filter(|&listener| listener != machine) else {
-            return self.end_dial(machine, address);
+            return self.end_dial(machine, address, is_punched);
         };
         let (own, other) = self.wire.connect(machine, listener);
         let end = |machine, other, stage, dialled| End {
@@ -153,7 +153,7 @@ impl Network {
         };
         self.ends.0[machine].insert(own.slot, end(machine, other, Stage::Shaking, true));
         self.ends.0[listener].insert(other.slot, end(listener, own, Stage::Unborn, false));
-        self.sockets(machine).dials.insert(address, dial);
+        self.sockets(machine).dials.insert((address, is_punched), dial);
         self.sockets(machine).ends.insert(own);
         self.hosts[own.machine()].agenda.add(now + HANDSHAKE_TIMEOUT, Due::Timeout(own));
         self.wire.write(now, own, HANDSHAKE_BYTES[0], Frame::Handshake(0, id));
@@ -172,9 +172,9 @@ impl Network {
     }
 
     pub fn try_address(&mut self, now: Duration, machine: usize, address: SocketAddr) {
-        let is_only_try = self.sockets(machine).dials.get(&address).is_none_or(|dial| dial.is_try);
+        let is_only_try = self.sockets(machine).dials.get(&(address, false)).is_none_or(|dial| dial.is_try);
         self.greet(now, machine, address);
-        self.sockets(machine).dials.entry(address).and_modify(|dial| dial.is_try = is_only_try);
+        self.sockets(machine).dials.entry((address, false)).and_modify(|dial| dial.is_try = is_only_try);
     }
 
     /// Closes an end whose greeting has met with silence.
@@ -238,7 +238,7 @@ impl Network {
     fn shake(&mut self, now: Duration, own: StreamId, flight: usize, from: PeerId) {
         let End { machine, other, address, dialled, is_punched, .. } = self.ends[own];
         let sockets = self.sockets(machine);
-        if flight == 1 && sockets.dials[&address].is_try && !sockets.ration.take(now, sockets.stretch) {
+        if flight == 1 && sockets.dials[&(address, is_punched)].is_try && !sockets.ration.take(now, sockets.stretch) {
             return self.close(now, own);
         }
         if let Some(&bytes) = HANDSHAKE_BYTES.get(flight + 1) {
@@ -266,10 +266,10 @@ impl Network {
         self.hosts[machine].events.extend(is_punched.then_some(Event::Punched(from)));
         self.holes += u64::from(is_punched && dialled);
         if dialled {
-            if self.sockets(machine).dials[&address].greets && !is_punched {
+            if self.sockets(machine).dials[&(address, is_punched)].greets {
                 self.hosts[machine].events.push_back(Event::Met(Contact { id: from, address: Some(address) }));
             }
-            self.end_dial(machine, address);
+            self.end_dial(machine, address, is_punched);
         } else if let Some(untested) = self.hosts[self.ends[other].machine].untested_address(now, from) {
             self.hosts[machine].events.push_back(Event::Untested(from, untested));
         }
@@ -277,10 +277,13 @@ impl Network {
     }
 
     /// Letters that still wait for this address were for somebody who did not answer there.
-    fn end_dial(&mut self, machine: usize, address: SocketAddr) {
+    fn end_dial(&mut self, machine: usize, address: SocketAddr, is_punched: bool) {
         let host = &mut self.hosts[machine];
         let Some(sockets) = &mut host.sockets else { return };
-        sockets.dials.remove(&address);
+        sockets.dials.remove(&(address, is_punched));
+        if is_punched {
+            return;
+        }
         sockets.unsent.retain(|&id, (dialled, _)| {
             host.events.extend((*dialled == address).then_some(Event::Lost(id)));
             *dialled != address
@@ -315,7 +318,7 @@ impl Network {
     /// Closes an end, and any other to the same peer. A reset follows at most `last_bytes` that have not left yet.
     pub(super) fn close_after(&mut self, now: Duration, own: StreamId, last_bytes: u64) {
         let Some(end) = self.ends.get_mut(own).filter(|end| end.stage != Stage::Closed) else { return };
-        let End { machine, other, stage, address, dialled, leads_to, greets, .. } = *end;
+        let End { machine, other, stage, address, dialled, is_punched, leads_to, greets, .. } = *end;
         (end.stage, end.greets) = (Stage::Closed, false);
         if matches!(self.ends[other].stage, Stage::Unborn | Stage::Closed) {
             for end in [own, other] {
@@ -335,7 +338,7 @@ impl Network {
                     ends.into_iter().for_each(|end| self.close(now, end));
                 }
             }
-            _ if dialled => self.end_dial(machine, address),
+            _ if dialled => self.end_dial(machine, address, is_punched),
             _ => {}
         }
         if let Some(address) = leads_to.filter(|_| greets) {

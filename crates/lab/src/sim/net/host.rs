@@ -41,7 +41,8 @@ pub struct Sockets {
     pub open: rustc_hash::FxHashMap<PeerId, Vec<StreamId>>,
     /// The last life of each key to which one was opened.
     pub lives: rustc_hash::FxHashMap<PeerKey, PeerId>,
-    pub dials: BTreeMap<SocketAddr, Dial>,
+    /// By address, and whether it punches. As in a node, a punch does not wait for a plain dial of the same address.
+    pub dials: BTreeMap<(SocketAddr, bool), Dial>,
     /// Letters that wait for the dial of an address.
     pub unsent: BTreeMap<PeerId, (SocketAddr, Vec<Letter>)>,
     /// Whether it has met anybody from its present address.
@@ -126,8 +127,8 @@ impl Host {
 
     /// Whether a punch by `other` gets through to this machine.
     pub fn has_hole_for(&self, other: &Self) -> bool {
-        let dial = self.sockets.as_ref().and_then(|sockets| sockets.dials.get(&other.address));
-        dial.is_some_and(|dial| dial.punches) && self.punchability.joins(other.punchability)
+        let dial = self.sockets.as_ref().and_then(|sockets| sockets.dials.get(&(other.address, true)));
+        dial.is_some() && self.punchability.joins(other.punchability)
     }
 
     /// Whether a dial of `address` gets through to this machine.
