@@ -1,6 +1,6 @@
 # LATE 56: a crowd of newcomers takes longer than a minute
 
-**Narrowed.** Newcomers that cannot be dialled now pass a large state on to each other. That halves the wait, and still misses the minute.
+**Narrowed.** Newcomers that cannot be dialled now pass a large state on to each other. They still miss the minute where the uplinks in reach cannot carry the state in it.
 
 ## How it showed
 
@@ -25,4 +25,6 @@ Each such introduction is a QUIC handshake. A newcomer uploads parts of the stat
 
 ## What is left
 
-The minute is still missed there, mostly by the newcomers with slow uplinks. Why was not traced. Where no hole can be punched, the uplinks in reach cannot carry that many states in a minute. Two tests in the same file are expected to fail.
+That scenario now keeps the promise. The simulator had dropped most of the newcomers' punches, and [more was changed](../catching-up-on-every-uplink.md).
+Where no hole can be punched, or only thin uplinks have the state, they cannot carry it in a minute. The lab's checker allows for a newcomer's own link and not for its donors', so it counts that as a violation.
+On such uplinks the epochs that close meanwhile also take their share, and a download needs about 1.5 times what the links allow. Three tests in the same file are expected to fail.

@@ -88,3 +88,15 @@ fn members_that_cannot_be_dialled_keep_shards_and_may_die_in_mid_round() {
         assert!(report.shard_resets > Some(0), "{event}: {report}");
     }
 }
+
+#[test]
+fn a_swarm_that_stops_for_the_night_in_good_order_goes_on_from_its_optimizer_states() {
+    let resets_after = |deed: &str| {
+        let event = format!("event = [{{ at_s = 63, do = '{deed}', share = 1.0, for_s = 100 }}]");
+        let Played { report, lines, .. } = play(1, 260, &format!("{HOMES}\n{event}"));
+        assert!(report.closed_at_s.last() > Some(&230.0), "{report}");
+        lines.iter().filter(|line| line.t > 63.0 && matches!(line.entry, Entry::Reset { .. })).count()
+    };
+    assert_eq!(resets_after("quit"), 0);
+    assert!(resets_after("kill") > 0);
+}

@@ -1,8 +1,11 @@
 //! Small swarms with a large model, which a crowd joins or most of the fast links leave.
 
+use std::collections::HashSet;
+
+use swarmstep_lab::record::Entry;
 use swarmstep_lab::report::Report;
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{Options, play};
+use swarmstep_lab::sim::{Options, Played, play};
 
 const MODEL: &str =
     "padding_mb = 520, padding_width = 1024, padding_optimizer = 'muon', codec = 'auto', checkpoint_every = 10";
@@ -33,10 +36,9 @@ fn a_crowd_that_punches_holes_is_in_step_sooner_than_the_dialable_uplinks_alone_
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 56")]
 fn newcomers_that_cannot_be_dialled_pass_the_state_on_through_punched_holes() {
     let report = crowd(1.0);
-    assert!(report.passed() && report.catch_up_s.max < 60.0, "known issue LATE 56: {report}");
+    assert!(report.passed() && report.catch_up_s.max < 60.0, "{report}");
 }
 
 #[test]
@@ -45,4 +47,75 @@ fn a_crowd_that_can_punch_no_holes_catches_up_in_a_minute_too() {
     let report = crowd(0.0);
     assert!(report.violations.iter().all(|it| it.evidence.contains("after any churn")), "{report}");
     assert!(report.passed(), "known issue LATE 56: the uplinks in reach cannot carry that many states in a minute");
+}
+
+const CABLE: &str = "samples_per_s = 3, up_mbit = 35, down_mbit = 300, latency_ms = 25";
+const FIBRE: &str = "samples_per_s = 3, up_mbit = 300, down_mbit = 500, latency_ms = 10";
+const HIDDEN: &str = "reachable = false, punch_share = 1.0";
+
+/// Peers that have no state come to a model of 400M parameters, too late to replay its updates.
+fn returns(target: u32, classes: &str, events: &str) -> Played {
+    let text = format!(
+        "seed = 1
+        duration_s = 620
+        run = {{ target_samples = {target}, {} }}
+        class = [{classes}]
+        event = [{{ at_s = 400, do = 'join', class = 'back', share = 1.0 }}, {events}]",
+        MODEL.replace("520", "1600")
+    );
+    play(&Scenario::parse(&text, &[]).unwrap(), &Options::default())
+}
+
+/// How long links of so many Mbit/s in all, of which 85% is usable, need for so many copies of that model.
+fn links_allow_s(copies: u32, mbit: u32) -> f64 {
+    f64::from(copies) * 1600.0 * 8.0 / (0.85 * f64::from(mbit))
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 56")]
+fn an_early_riser_is_served_through_punched_holes_but_not_as_fast_as_the_links_allow() {
+    let classes = format!(
+        "{{ name = 'back', count = 0, spare = 1, {CABLE}, {HIDDEN} }}, {{ name = 'fibre', count = 1, {FIBRE} }},
+         {{ name = 'cable', count = 3, {CABLE} }}, {{ name = 'nat', count = 3, {CABLE}, {HIDDEN} }},
+         {{ name = 'dsl', count = 4, samples_per_s = 3, up_mbit = 10, down_mbit = 60, latency_ms = 60, {HIDDEN} }}"
+    );
+    let report = returns(600, &classes, "{ at_s = 300, do = 'quit', class = 'fibre' }").report;
+    let limit_s = links_allow_s(1, 6 * 35 + 4 * 10);
+    assert!((limit_s / 2.0..0.75 * links_allow_s(1, 3 * 35)).contains(&report.catch_up_s.max), "{report}");
+    assert!(report.catch_up_s.max < 1.25 * limit_s, "known issue LATE 56: the round takes its share of thin uplinks");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 56")]
+fn friends_who_come_back_together_share_one_copy_but_not_as_fast_as_the_links_allow() {
+    let classes = format!(
+        "{{ name = 'back', count = 0, spare = 3, {FIBRE}, {HIDDEN} }}, {{ name = 'cable', count = 4, {CABLE} }}"
+    );
+    let report = returns(300, &classes, "").report;
+    let limit_s = links_allow_s(1, 4 * 35);
+    assert!((limit_s / 2.0..2.0 * limit_s).contains(&report.catch_up_s.max), "{report}");
+    assert!(report.catch_up_s.max < 1.25 * limit_s, "known issue LATE 56: the round takes its share of thin uplinks");
+}
+
+#[test]
+fn a_batch_of_machines_feeds_itself_and_trains_before_it_is_seated() {
+    let classes = format!(
+        "{{ name = 'back', count = 0, spare = 10, {FIBRE}, {HIDDEN} }}, {{ name = 'first', count = 3, {FIBRE} }}"
+    );
+    let Played { report, lines, .. } = returns(300, &classes, "");
+    let limit_s = links_allow_s(10, 13 * 300);
+    assert!((limit_s / 2.0..1.25 * limit_s).contains(&report.catch_up_s.max), "{limit_s}: {report}");
+
+    // Some first contribution has more samples than its peer can have computed since the seal that seated it.
+    let (mut sealed_s, mut offered, mut has_worked_ahead) = (0.0, HashSet::new(), false);
+    for line in lines.iter().filter(|line| line.t > 400.0) {
+        match (&line.entry, &line.peer) {
+            (Entry::Sealed(_), _) => sealed_s = line.t,
+            (Entry::Offered(offer), Some(peer)) if peer.starts_with("back") && offered.insert(peer) => {
+                has_worked_ahead |= offer.sample_count() as f64 > 3.0 * (line.t - sealed_s) + 4.0;
+            }
+            _ => {}
+        }
+    }
+    assert!(has_worked_ahead, "{report}");
 }

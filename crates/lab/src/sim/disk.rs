@@ -26,6 +26,7 @@ pub enum Write {
     Delete(Hash),
     StoreUpdate(Seal, Arc<[Payload]>),
     DeleteUpdate(Hash),
+    StoreShards(Seal, Vec<(u32, Payload)>),
     Votes(Box<VoteFile>, Vec<Anchor>, bool),
 }
 
@@ -35,6 +36,7 @@ pub struct Disk {
     /// By the hash of the seal.
     pub files: BTreeMap<Hash, File>,
     pub updates: BTreeMap<Hash, (Seal, Arc<[Payload]>)>,
+    pub shards: Option<(Seal, BTreeMap<u32, Payload>)>,
     pub votes: Option<VoteFile>,
     pub handovers: Vec<Anchor>,
     /// Whether the machine's memory has a token for this vote file. A reboot loses it, and no other file has it.
@@ -87,6 +89,7 @@ impl Disk {
             Write::Mark(epoch) => self.mark = epoch,
             Write::Store(file) => drop(self.files.insert(file.seal.hash(), file)),
             Write::StoreUpdate(seal, update) => drop(self.updates.insert(seal.hash(), (seal, update))),
+            Write::StoreShards(seal, states) => self.shards = Some((seal, states.into_iter().collect())),
             Write::Votes(file, handovers, is_vouched) => {
                 self.handovers.extend(handovers);
                 (self.votes, self.has_token) = (Some(*file), is_vouched);
@@ -108,6 +111,15 @@ impl Disk {
         Some(self.updates.get(&seal).map(|(_, update)| update.to_vec()).unwrap_or_default())
     }
 
+    /// See [`Work::LoadShards`](swarmstep_protocol::Work::LoadShards).
+    pub fn load_shards(&mut self, seal: &Seal, count: u32) -> Vec<Payload> {
+        self.shards.take_if(|(stored, _)| stored.closed < seal.closed);
+        let Some((stored, states)) = &self.shards else { return Vec::new() };
+        let fits = (stored.closed, stored.state_root()) == (seal.closed, seal.state_root());
+        let state = |shard| states.get(&shard).filter(|_| fits).cloned();
+        (0..count).map(|shard| state(shard).unwrap_or_else(|| Payload::hollow(seal.hash()))).collect()
+    }
+
     pub fn listing(&self) -> Vec<StoredState> {
         self.files
             .values()
@@ -127,11 +139,13 @@ impl Disk {
 
     /// Cuts every stored state and update in half.
     pub fn tear(&mut self) {
+        self.shards = None;
         self.contents().for_each(|chunks| *chunks = chunks[..chunks.len() / 2].into());
     }
 
     /// Flips bytes in every stored state and update.
     pub fn corrupt(&mut self, rng: &mut impl Rng) {
+        self.shards = None;
         for chunks in self.contents().filter(|chunks| !chunks.is_empty()) {
             let mut damaged = chunks.to_vec();
             let at = rng.random_range(0..damaged.len());

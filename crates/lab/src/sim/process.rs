@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
-use swarmstep_protocol::{Charter, Event, JobId, Manifest, Payload, Peer, PeerId, Time, Work};
+use swarmstep_protocol::{Charter, Event, JobId, Manifest, Payload, Peer, PeerId, Seal, Time, Work};
 use swarmstep_tensor::{Hash, Stage};
 
 use super::agenda::Agenda;
@@ -31,10 +31,18 @@ pub fn state_write_s(charter: &Charter) -> f64 {
     (charter.model.state_values() * size_of::<f32>() as u64) as f64 / DISK_BYTES_PER_S
 }
 
+/// How long these shards' optimizer states take to write or to read.
+fn shards_s<'a>(charter: &Charter, kept: impl Iterator<Item = &'a u32>) -> f64 {
+    let shards = charter.shards();
+    kept.map(|&shard| shards[shard as usize].state_bytes()).sum::<u64>() as f64 / DISK_BYTES_PER_S
+}
+
 enum DiskWork {
     /// Deleting is not a job, and is not answered.
     Write(Option<JobId>, Write),
     Load(JobId, Hash),
+    /// With how many shards the model has.
+    LoadShards(JobId, Seal, u32),
     LoadUpdate(JobId, Hash),
     List(JobId),
 }
@@ -44,6 +52,7 @@ impl DiskWork {
     fn queue(&self) -> usize {
         match self {
             Self::Write(_, Write::Store(_) | Write::Delete(_)) | Self::Load(..) | Self::List(_) => 0,
+            Self::Write(_, Write::StoreShards(..)) | Self::LoadShards(..) => 0,
             Self::Write(_, Write::Mark(_)) => 1,
             Self::Write(_, Write::StoreUpdate(..) | Write::DeleteUpdate(_)) | Self::LoadUpdate(..) => 2,
             Self::Write(_, Write::Votes(..)) => 3,
@@ -234,6 +243,17 @@ impl Process {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), write));
                 return Ok(());
             }
+            Work::StoreShards { seal, states } => {
+                let takes_s = shards_s(charter, states.iter().map(|(shard, _)| shard)) + if_slow(SLOW_STATE_S);
+                self.use_disk(now, takes_s, DiskWork::Write(Some(job), Write::StoreShards(seal, states)));
+                return Ok(());
+            }
+            Work::LoadShards(seal) => {
+                let stored = disk.shards.iter().filter(|(stored, _)| stored.closed == seal.closed);
+                let takes_s = shards_s(charter, stored.flat_map(|(_, states)| states.keys()));
+                self.use_disk(now, takes_s, DiskWork::LoadShards(job, seal, charter.shards().len() as u32));
+                return Ok(());
+            }
             Work::List => {
                 self.use_disk(now, 0.0, DiskWork::List(job));
                 return Ok(());
@@ -285,6 +305,7 @@ impl Process {
                 DiskWork::Write(job, write) => (job, disk.write(write).then(Vec::new)),
                 DiskWork::Load(job, _) | DiskWork::LoadUpdate(job, _) if disk.faults.fail_read() => (Some(job), None),
                 DiskWork::Load(job, seal) => (Some(job), disk.load(seal)),
+                DiskWork::LoadShards(job, seal, count) => (Some(job), Some(disk.load_shards(&seal, count))),
                 DiskWork::List(job) => (Some(job), Some(disk.files.keys().copied().map(Payload::hollow).collect())),
                 DiskWork::LoadUpdate(job, seal) => (Some(job), disk.load_update(seal)),
             };

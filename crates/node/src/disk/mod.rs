@@ -12,6 +12,7 @@
 //! | `keep-all-seals` | nothing; if it is there, `seals.log` keeps the whole chain |
 //! | `addresses`, `port` | where the swarm was last seen, and where this peer last listened |
 //! | `norms` | how large this peer's gradients and the swarm's have been |
+//! | `optimizer.shards` | the optimizer states that it kept when it left, until the next update is sealed |
 //! | `last-epoch` | the epoch at which it left, until it starts again |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
 //! | `traffic`, `traffic.1` | two copies of the count of bytes that it has moved this month |
@@ -48,6 +49,7 @@ mod place;
 mod room;
 mod seal_index;
 mod seal_log;
+mod shards;
 mod states;
 #[cfg(test)]
 mod tests;
@@ -85,6 +87,7 @@ pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;
 pub(crate) use seal_index::SealIndex;
 pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
+pub(crate) use shards::{load_shards, store_shards};
 pub use states::state_files;
 pub(crate) use states::{last_stored_epoch, read_state, stored_seals, write_spare_state};
 pub(crate) use traffic::TrafficFile;

@@ -142,6 +142,10 @@ impl Driver {
                 self.storage.files.submit(storage::Task::Store { job, seal, state, checkpoint });
             }
             Work::Load(seal) => self.storage.files.submit(storage::Task::Load(job, seal)),
+            Work::StoreShards { seal, states } => {
+                self.storage.files.submit(storage::Task::StoreShards(job, seal, states))
+            }
+            Work::LoadShards(seal) => self.storage.files.submit(storage::Task::LoadShards(job, seal)),
             Work::List => self.storage.files.submit(storage::Task::List(job)),
             Work::StoreUpdate { seal, update } => {
                 self.storage.updates.submit(storage::UpdateTask::Store(job, seal, update.iter().map(page).collect()));

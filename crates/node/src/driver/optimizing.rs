@@ -60,7 +60,7 @@ impl Means {
 }
 
 /// The protocol only holds it, so it is never hashed, sent or shelved.
-struct Kept(ShardState);
+pub(super) struct Kept(pub ShardState);
 
 impl Contents for Kept {
     fn value_count(&self) -> usize {

@@ -1,7 +1,7 @@
 //! The threads that write the folder: one each for the mark, the votes and the updates, which must not wait behind a
 //! state, and one for all the rest.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::io;
 use std::mem::discriminant;
@@ -12,6 +12,7 @@ use swarmstep_protocol::{Anchor, Charter, Epoch, Event, JobId, NormMemory, Paylo
 use swarmstep_tensor::{Chunk, Hash, Stage, checkpoint};
 use tracing::warn;
 
+use super::optimizing::Kept;
 use super::seal_search;
 use super::worker::{Reports, Worker, measured};
 use crate::disk::{self, Deletions, Folder, Lock, Page, Room, SealIndex};
@@ -23,6 +24,8 @@ const MAX_SEALS_AT_ONCE: usize = 64;
 pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Page>, checkpoint: bool },
     Load(JobId, Seal),
+    StoreShards(JobId, Seal, Vec<(u32, Payload)>),
+    LoadShards(JobId, Seal),
     List(JobId),
     LookForClaim,
     KeepFirstWeights(Vec<Chunk>),
@@ -118,6 +121,20 @@ impl Storage {
                 let pages = states.open_state(&charter.model, &seal);
                 let state = pages.map(|pages| pages.into_iter().map(Payload::new).collect());
                 finish_load(reports, job, format_args!("load the state of epoch {}", seal.epoch), state);
+            }
+            Task::StoreShards(job, seal, kept) => {
+                let states = kept.iter().map(|(shard, state)| (*shard, &state.contents::<Kept>().0));
+                let stored = disk::store_shards(&path, (seal.closed, seal.state_root()), states);
+                reports.finish(job, "store the optimizer's states", stored.map(|()| Vec::new()));
+            }
+            Task::LoadShards(job, seal) => {
+                let output = disk::load_shards(&path, (seal.closed, seal.state_root())).map(|stored| {
+                    let mut stored = BTreeMap::from_iter(stored);
+                    let mut state = |shard| stored.remove(&shard).map(|state| Payload::new(Kept(state)));
+                    let shards = 0..charter.shards().len() as u32;
+                    shards.map(|shard| state(shard).unwrap_or_else(|| Payload::hollow(seal.hash()))).collect()
+                });
+                reports.send(Ok(Event::Finished { job, output: Some(output.unwrap_or_default()) }));
             }
             Task::List(job) => {
                 if let Some((stored, updates)) = unreadable.reread() {

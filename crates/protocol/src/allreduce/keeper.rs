@@ -3,6 +3,8 @@
 //! A step gives a shard's chunks of the update and its next state. That state is committed only when a seal names
 //! those chunks as this peer's, so a round that is not sealed leaves no trace (promise 1). All states belong to one
 //! seal, and are dropped unless they can be moved on to the tip. A shard that has no state starts from zero.
+//!
+//! A peer that leaves in good order stores its states, and has them again if no update was sealed meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use crate::types::ids::PeerKey;
 use crate::types::payload::Payload;
 use crate::types::seal::{Seal, Update};
 use crate::types::time::Time;
+use crate::types::timing::work_patience;
 use crate::wire::action::{JobId, ShardParts, Work};
 use crate::wire::message::KeeperReport;
 use crate::wire::note::Note;
@@ -40,6 +43,12 @@ pub(crate) struct Keeper {
     timings: VecDeque<f32>,
     /// The chunks of the steps that have been taken since this was last emptied.
     pub fresh: BTreeMap<u32, Payload>,
+    /// Whether its disk may have the states of an earlier life.
+    may_have_stored: bool,
+    /// The job that reads those for `seal`.
+    loading: Option<JobId>,
+    /// The job that stores this life's, and until when that is waited for.
+    storing: Option<(JobId, Time)>,
 }
 
 /// What has been worked out for one set.
@@ -90,8 +99,9 @@ impl Step {
 
 impl Keeper {
     pub fn new(seal: &Seal) -> Self {
-        let (states, attempts, jobs, began, worked, timings, fresh) = Default::default();
-        Self { seal: seal.clone(), states, attempts, jobs, began, worked, timings, fresh }
+        let (states, attempts, jobs, began, worked, timings, fresh, loading, storing) = Default::default();
+        let (seal, may_have_stored) = (seal.clone(), true);
+        Self { seal, states, attempts, jobs, began, worked, timings, fresh, may_have_stored, loading, storing }
     }
 
     /// Leaves a round, and moves the states on to the chain's tip as far as its seals allow.
@@ -104,7 +114,28 @@ impl Keeper {
             Some(seals) => seals.iter().for_each(|seal| self.commit(own, seal.update.as_ref())),
             None => (self.states, self.attempts) = Default::default(),
         }
-        self.seal = chain.tip().clone();
+        (self.seal, self.loading) = (chain.tip().clone(), None);
+    }
+
+    /// Looks on the disk for states that belong to its seal. No step waits for them.
+    pub fn recall(&mut self, cx: &mut Context) {
+        if self.may_have_stored && !cx.shards.is_empty() {
+            self.loading = Some(cx.run(Work::LoadShards(self.seal.clone())));
+        }
+    }
+
+    /// Begins to store its states, as its peer leaves.
+    pub fn store(&mut self, cx: &mut Context) {
+        let states = Vec::from_iter(std::mem::take(&mut self.states));
+        if !states.is_empty() {
+            let bytes = states.iter().map(|(shard, _)| cx.shards[*shard as usize].state_bytes()).sum();
+            let job = cx.run(Work::StoreShards { seal: self.seal.clone(), states });
+            self.storing = Some((job, cx.now + work_patience(bytes)));
+        }
+    }
+
+    pub fn is_storing(&self, cx: &Context) -> bool {
+        self.storing.is_some_and(|(_, until)| cx.now < until)
     }
 
     /// Takes the next seal. A skip has no update, and leaves the states as they are.
@@ -185,6 +216,13 @@ impl Keeper {
 
     /// Takes a job's result if the job is this keeper's.
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
+        self.storing.take_if(|(ours, _)| *ours == job);
+        if let Some(stored) = self.loading.take_if(|ours| *ours == job).and(output) {
+            self.may_have_stored = !stored.is_empty();
+            // A step that has begun from zero has been recorded as that.
+            let is_state = |(_, state): &(u32, &Payload)| state.hash() != self.seal.hash() && self.attempts.is_empty();
+            self.states.extend((0..).zip(stored).filter(is_state).map(|(shard, state)| (shard, state.clone())));
+        }
         let (Some(shard), Some(attempt)) = (self.jobs.remove(&job), self.attempts.back_mut()) else { return };
         match output {
             Some([chunks @ .., state]) => {

@@ -27,6 +27,9 @@ const STEEP_GROWTH: u32 = 8;
 /// A connection within the group is pinged after this much silence, and given up after twice as much.
 const KEEP_ALIVE: Duration = ms(20_000);
 
+/// So many uplinks of homes fill a home's downlink, though not all can be reached.
+const MAX_DONORS: usize = 24;
+
 #[derive(Default)]
 struct Pair {
     has_worked: bool,
@@ -52,16 +55,17 @@ pub(crate) struct Punching {
 
 impl Punching {
     /// Keeps this peer connected within its group, where it checks in with `leader`, and tests other groups' nominees.
-    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, leader: PeerId) {
+    /// One that `needs_donors` for a large state tries the rest of its group too, and is slower to give up.
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, leader: PeerId, needs_donors: bool) {
         if std::mem::replace(&mut self.round, plan.id) != plan.id {
-            self.wanted = wanted(cx, plan);
+            self.wanted = if needs_donors { donors(cx, plan) } else { wanted(cx, plan) };
             self.pairs.retain(|&peer, _| plan.seat_of(peer).is_some());
         } else if cx.now < self.next_review_at {
             return;
         }
         self.next_review_at = cx.now + HEARTBEAT / 4;
         let (home, mut begun) = (plan.home_of(cx.me.id), None);
-        let growth = if self.pairs.values().any(|pair| pair.has_worked) { 2 } else { STEEP_GROWTH };
+        let growth = if needs_donors || self.pairs.values().any(|pair| pair.has_worked) { 2 } else { STEEP_GROWTH };
         for &seat in &self.wanted {
             let other = plan.contact(seat);
             let (group, pair) = (plan.home_of(other.id), self.pairs.entry(other.id).or_default());
@@ -167,6 +171,17 @@ fn wanted(cx: &Context, plan: &Plan) -> Vec<Seat> {
     let is_hub = plan.seat_of(cx.me.id).is_some_and(|seat| plan.is_hub(seat));
     let dialable = seats.filter(|&seat| is_hub && plan.contact(seat).address.is_some());
     hubs::to_test(plan, cx.me.id).into_iter().chain(dialable).collect()
+}
+
+/// The strongest members of its group that cannot be dialled, the nominees first.
+fn donors(cx: &Context, plan: &Plan) -> Vec<Seat> {
+    let group = &plan.groups[plan.home_of(cx.me.id) as usize];
+    let is_hidden = |seat: &Seat| cx.me.address.is_none() && plan.contact(*seat).address.is_none();
+    let mut hidden = Vec::from_iter(group.seats.iter().copied().filter(is_hidden));
+    hidden.retain(|&seat| plan.contact(seat).id != cx.me.id);
+    hidden.sort_by_key(|seat| (!group.nominees.contains(seat), std::cmp::Reverse(plan.info(*seat).uplink)));
+    hidden.truncate(MAX_DONORS);
+    hidden
 }
 
 /// The group's leader, and after that its other dialable members in turn. One that has either end by TCP cannot help.

@@ -460,6 +460,9 @@ impl Peer {
             let hidden = hidden.choose(&mut cx.rng).filter(|_| cx.rng.random());
             hidden.copied().or_else(|| pick_donor(cx, tip, plan))
         });
+        if let Some(round) = self.round.as_ref().filter(|_| cx.one_state) {
+            self.exchange.enlist(cx, &round.mates);
+        }
     }
 
     fn on_punched(&mut self, peer: PeerId) {
@@ -472,7 +475,8 @@ impl Peer {
 
     fn punch(&mut self) {
         let Some(round) = &mut self.round else { return };
-        self.punching.advance(&mut self.cx, &round.plan, round.leader());
+        let needs_donors = self.cx.one_state && !self.replica.is_ready() && round.seat.is_none();
+        self.punching.advance(&mut self.cx, &round.plan, round.leader(), needs_donors);
         round.mates.retain(|mate| mate.address.is_some());
         round.mates.extend(self.punching.mates(&self.cx, &round.plan));
         round.mates.extend(self.punching.fellows(&self.cx).filter(|_| round.seat.is_none()));
@@ -495,7 +499,7 @@ impl Peer {
         if let Some(held) = self.replica.position() {
             self.training.count_lost(&self.cx, held);
         }
-        let Some(round) = self.round.as_ref().filter(|round| round.seat.is_some() && self.life == Life::Running) else {
+        let Some(round) = self.round.as_ref().filter(|_| self.life == Life::Running) else {
             return;
         };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
@@ -526,7 +530,10 @@ impl Peer {
             window,
             next_cut_in,
         };
-        self.training.advance(&mut self.cx, &task);
+        match round.seat {
+            Some(_) => self.training.advance(&mut self.cx, &task),
+            None => self.training.work_ahead_as_guest(&mut self.cx, &task),
+        }
     }
 
     fn advance_round(&mut self) -> Option<Outcome> {
@@ -595,8 +602,11 @@ impl Peer {
             (self.life, self.round) = (Life::Leaving, None);
             self.replica.conclude_carry(&mut self.cx, &mut self.exchange);
             self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
+            self.keeper.store(&mut self.cx);
         }
-        if self.life == Life::Leaving && !self.checkpoints.is_writing() && !self.replica.is_carrying() {
+        let is_busy =
+            || self.checkpoints.is_writing() || self.replica.is_carrying() || self.keeper.is_storing(&self.cx);
+        if self.life == Life::Leaving && !is_busy() {
             self.life = Life::Left;
             self.cx.act(Action::Stop);
         }

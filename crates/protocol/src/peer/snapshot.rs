@@ -103,7 +103,8 @@ impl Peer {
         Some(Seating {
             parent: round.parent.clone(),
             roster: round.plan.roster.clone(),
-            seat: round.seat?.0 as usize,
+            own: self.cx.me.id.key,
+            seat: round.seat.map(|seat| seat.0 as usize),
             target: self.cx.charter.target,
             version: self.cx.charter.version(),
         })

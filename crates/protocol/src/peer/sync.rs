@@ -212,6 +212,7 @@ impl Peer {
         self.training.follow(&mut self.cx, &self.replica.chain);
         self.keeper.follow(self.cx.me.id.key, &self.replica.chain);
         if let Some((plan, age)) = plan {
+            self.keeper.recall(&mut self.cx);
             let (id, fresh) = (plan.id, !self.desk.entered.contains(&plan.id));
             self.desk.entered.extend(fresh.then_some(id));
             self.desk.entered.drain(..self.desk.entered.len().saturating_sub(MAX_ENTERED));

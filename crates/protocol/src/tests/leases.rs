@@ -70,7 +70,17 @@ fn a_peer_that_restarts_draws_on_past_what_it_may_have_offered_and_goes_back_wit
     let mut rows = Rows::new(&charter, 10_000, 0).unwrap();
     for (parent, drawn) in [(second, 10..18), (check(&charter, undone).unwrap(), 2..10)] {
         let (tag, roster) = (parent.epoch.next(), parent.roster.clone());
-        rows.begin(tag, &Seating { parent, roster, seat: 0, target: charter.target, version: VERSION });
+        rows.begin(
+            tag,
+            &Seating {
+                parent,
+                own: roster.0[0].info.contact.id.key,
+                roster,
+                seat: Some(0),
+                target: charter.target,
+                version: VERSION,
+            },
+        );
         assert_eq!(rows.draw(8).unwrap(), [drawn]);
     }
 }

@@ -65,6 +65,9 @@ const CUT_AHEAD: Duration = ms(500);
 /// With so many contributions to the next epoch on the disk, a trainer works ahead no further. Each costs an upload.
 const MAX_KEPT_AHEAD: usize = 2;
 
+/// In a data set of so many epochs' samples, a guest's rows meet another's about once in five hundred times.
+const GUESTS_TARGETS: u64 = 1000;
+
 /// What the trainer may do now.
 pub(crate) struct Task<'a> {
     /// The newest state that this peer has announced.
@@ -618,6 +621,14 @@ impl Training {
             let (accumulator, sum) = self.accumulators.remove(at);
             self.aside = Some(self.gather(cx, accumulator, Contribution { format: part.format, ..sum }));
             self.cut_ahead = Some(next);
+        }
+    }
+
+    /// Computes for the next epoch, in which it will have a seat. A guest has no rows of its own, and draws others' at
+    /// random. That is worth the risk only where a large model makes the wait long, and the rows are many.
+    pub fn work_ahead_as_guest(&mut self, cx: &mut Context, task: &Task) {
+        if cx.one_state && cx.charter.rows.is_none_or(|rows| rows / GUESTS_TARGETS >= cx.charter.target.0) {
+            self.hand_out(cx, task, false, false);
         }
     }
 

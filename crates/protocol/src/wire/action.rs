@@ -221,6 +221,17 @@ pub enum Work {
     /// Gives a stored state as it is on the disk, and the protocol verifies it. It gives no chunks if the file is gone,
     /// and any wrong ones if it is damaged. It fails only if the file cannot be read, which says nothing against it.
     Load(Seal),
+    /// Writes a keeper's optimizer states atomically, in place of any earlier ones. It waits in the states' queue. Gives nothing.
+    StoreShards {
+        /// The seal that they follow.
+        seal: Seal,
+        /// Each with its shard.
+        states: Vec<(u32, Payload)>,
+    },
+    /// Gives one chunk for each of the model's shards: its [stored](Self::StoreShards) state, if that follows a seal with this
+    /// one's weights and count of updates, or else a [`Payload::hollow`] chunk of this seal's hash. It deletes what follows fewer
+    /// updates, and gives no chunks if nothing is left. It waits in the states' queue.
+    LoadShards(Seal),
     /// Gives the hash of each stored state's seal, as a [`Payload::hollow`] chunk. It waits in the states' queue.
     List,
     /// Writes a seal with its update atomically, and syncs them. A skip has no chunks. Gives nothing.

@@ -11,7 +11,7 @@ const LARGEST_GRADIENT: f32 = 1e18;
 const LEAST_MEAN_SQUARE: f32 = 1e-20;
 
 /// The moving averages of one piece.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) struct Averages {
     means: Vec<f32>,
     /// Adam's of each squared gradient, or Muon's of each output's mean squared step. An outer step keeps its size here.

@@ -23,7 +23,7 @@ use crate::scratch::Scratch;
 use crate::{Chunk, Clip, Coded, Format, Model, StepError, with_widest_vectors};
 
 /// What an owner keeps of one shard from step to step. If it is lost, the shard starts from zero.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct ShardState {
     /// How many steps it has been through.
     steps: u64,

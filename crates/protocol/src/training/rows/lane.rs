@@ -17,7 +17,9 @@ const TURN: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct Seating {
     pub(crate) parent: Seal,
     pub(crate) roster: Roster,
-    pub(crate) seat: usize,
+    pub(crate) own: PeerKey,
+    /// `None` for a guest.
+    pub(crate) seat: Option<usize>,
     /// That of the round, which an amendment may have changed.
     pub(crate) target: Samples,
     pub(crate) version: u32,
@@ -54,16 +56,17 @@ impl Lane {
     /// Lanes are equal, so that they stay put from epoch to epoch. Only a peer that has used more than three
     /// quarters of such a lane gets more of them, enough for twice its samples: a change of one width moves every lane.
     pub fn of(seating: &Seating, ring: u64) -> Self {
+        let Some(seat) = seating.seat else { return Self::whole(ring) };
         let (members, last_samples) = (&seating.roster.0, seating.last_samples());
         let width = |member: &Member| {
             let samples = last_samples.get(&member.info.contact.id.key).copied().unwrap_or(0);
             let (if_all_did_so, ring) = (u128::from(samples) * members.len() as u128, u128::from(ring));
             if 4 * if_all_did_so <= 3 * ring { 1 } else { (2 * if_all_did_so).div_ceil(ring) }
         };
-        let (before, all) = (members[..seating.seat].iter().map(width).sum(), members.iter().map(width).sum::<u128>());
+        let (before, all) = (members[..seat].iter().map(width).sum(), members.iter().map(width).sum::<u128>());
         let edge = |widths: u128| (u128::from(ring) * widths / all) as u64;
         let turned = (u128::from((seating.epoch().0 / EPOCHS_PER_TURN).wrapping_mul(TURN)) * u128::from(ring)) >> 64;
-        let len = edge(before + width(&members[seating.seat])) - edge(before);
+        let len = edge(before + width(&members[seat])) - edge(before);
         if len == ring { Self::whole(ring) } else { Self { start: (edge(before) + turned as u64) % ring, len, ring } }
     }
 

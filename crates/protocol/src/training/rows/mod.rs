@@ -147,7 +147,7 @@ impl Rows {
     /// The peer has been handed a batch with this tag.
     pub fn begin(&mut self, tag: Epoch, seating: &Seating) {
         self.target = seating.target;
-        self.own = Some(seating.roster.0[seating.seat].info.contact.id.key);
+        self.own = Some(seating.own);
         self.follow_round(seating);
         if self.leased.is_none() {
             let pass = self.pass.take();

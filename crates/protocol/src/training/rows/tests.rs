@@ -10,7 +10,15 @@ use crate::fixtures::{CHARTER, TARGET, chunks, closing, contribution, roster, se
 use crate::types::seal::Seal;
 
 fn seating(peers: u32, seat: usize) -> Seating {
-    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat, target: CHARTER.target, version: 3002 }
+    let (roster, parent) = (roster(peers), Seal::genesis(&CHARTER));
+    Seating {
+        parent,
+        own: roster.0[seat].info.contact.id.key,
+        roster,
+        seat: Some(seat),
+        target: CHARTER.target,
+        version: 3002,
+    }
 }
 
 proptest! {

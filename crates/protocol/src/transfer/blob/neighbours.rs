@@ -223,7 +223,7 @@ impl Blob {
             let fellows = self.neighbours.values().filter(|other| other.catching_up).map(|other| other.contact);
             let fellows = fellows.filter(|other| other.id != to.id);
             // Those who cannot be dialled need a punched hole to pass a large state on.
-            if wants_hints && self.is_state && cx.one_state && cx.me.address.is_some() && to.address.is_none() {
+            if wants_hints && cx.one_state && cx.me.address.is_some() && to.address.is_none() {
                 let hidden = fellows.clone().filter(|other| other.address.is_none());
                 for other in hidden.sample(&mut cx.rng, HINTS) {
                     cx.act(Action::Introduce(to.id, other.id));

@@ -86,7 +86,7 @@ impl Blob {
 
     /// How many of its chunks count as one in the limits on orders. Small chunks would otherwise start slowly.
     pub fn bundle(&self, cx: &Context) -> usize {
-        if self.is_state || self.catching_up { 1 } else { cx.charter.update_chunks_per_sum_chunk() }
+        if self.is_state { 1 } else { cx.charter.update_chunks_per_sum_chunk() }
     }
 
     /// Whether spent donors are to be passed over for now.

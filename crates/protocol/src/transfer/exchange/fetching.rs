@@ -56,13 +56,13 @@ impl Exchange {
             // A large state's donors drop out as they step, and those that are left may be too busy.
             let is_short = cx.one_state
                 && blob.catching_up
-                && blob.neighbour_count() < first_donors
                 && blob.hunted_at.is_some_and(|at| blob.declined_at > Some(at + patience));
             let hunts = blob.whole.is_none() && blob.is_named() && self.kept.contains(root);
             if hunts && (fresh || is_short || waited > patience) {
                 blob.hunted_at = Some(cx.now);
                 blob.ask_again(cx);
-                for _ in 0..if fresh { first_donors } else { 2 } {
+                let has_enough = is_short && waited <= patience && blob.neighbour_count() >= first_donors;
+                for _ in 0..if fresh { first_donors } else { 2 * usize::from(!has_enough) } {
                     donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
                 }
             }
@@ -82,17 +82,30 @@ impl Exchange {
             && self.intake.was_refused(cx.now)
     }
 
+    /// Tries all these as sources of what it fetches to catch up with a large state, whenever that looks for more. It needs
+    /// every uplink in reach, and at each seal it has to find its donors anew.
+    pub fn enlist(&mut self, cx: &Context, mates: &[Contact]) {
+        for blob in self.blobs.values_mut().filter(|blob| blob.catching_up && blob.hunted_at == Some(cx.now)) {
+            mates.iter().for_each(|&mate| blob.introduce(cx, mate));
+        }
+    }
+
     /// Orders as much as the downlink has lately carried.
     fn order(&mut self, cx: &mut Context, uplink: &Uplink) {
         let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
         // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
         let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
         let missing = self.kept.iter().filter_map(|root| self.blobs.get(root)).filter(|blob| blob.whole.is_none());
+        // A large state's chunk takes a home's uplink most of that time, so the slower donors would be left idle.
+        let order_time =
+            if cx.one_state && missing.clone().any(|blob| blob.is_state) { 2 * ORDER_TIME } else { ORDER_TIME };
         let bundle = missing.map(|blob| blob.bundle(cx)).min().unwrap_or(1);
         let least = (MIN_ON_ORDER * bundle).max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
-        let mut room = (least + self.intake.arrivals_in(cx.now, ORDER_TIME)).saturating_sub(on_order);
+        let mut room = (least + self.intake.arrivals_in(cx.now, order_time)).saturating_sub(on_order);
         self.headway = self.blobs.values().filter_map(Blob::headway).max().unwrap_or(self.headway);
-        let straggling = Claim { worth: self.headway, is_lagging: self.claim.is_lagging, ..Claim::default() };
+        // Owners' steps are too small to hold a download up, and those who are served evenly have the most to pass on.
+        let worth = if cx.shards.is_empty() { self.headway } else { 0 };
+        let straggling = Claim { worth, is_lagging: self.claim.is_lagging, ..Claim::default() };
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
                 // Each gets a trickle at least, so that its donors keep it.

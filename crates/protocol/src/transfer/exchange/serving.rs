@@ -38,6 +38,8 @@ pub(super) struct Order {
     urgency: Urgency,
     worth: u32,
     catching_up: bool,
+    /// Whether it is for a step in memory, and its asker's download of the state stands still until it has that.
+    blocks_download: bool,
     /// Whether it goes ahead of this peer's own parts.
     is_starved: bool,
     at: Time,
@@ -45,8 +47,8 @@ pub(super) struct Order {
 
 impl Order {
     /// The least is served first.
-    fn rank(&self) -> (Urgency, Reverse<u32>) {
-        (self.urgency, Reverse(self.worth))
+    fn rank(&self) -> (bool, Urgency, Reverse<u32>) {
+        (!self.blocks_download, self.urgency, Reverse(self.worth))
     }
 }
 
@@ -65,6 +67,7 @@ impl Exchange {
             return cx.send(from.into(), Message::Spent(request));
         }
         let can_wait = request.catching_up && request.urgency > Urgency::Lagging;
+        let blocks_download = can_wait && cx.one_state && steps_go_first(cx) && !blob.is_state && !blob.is_from_disk;
         let queue = &mut self.queues[usize::from(can_wait)];
         // With a large state, those who catch up get their share only if their queue does not run dry.
         let is_favoured = cx.one_state && can_wait;
@@ -77,8 +80,9 @@ impl Exchange {
         let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
         request.chunks.truncate(256);
         let Request { root, urgency, worth, catching_up, .. } = request;
+        let room = if blocks_download { room * blob.bundle(cx) } else { room };
         let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS * blob.bundle(cx) } else { room };
-        let ahead = queue.iter().filter(|order| order.rank() <= (urgency, Reverse(worth))).count();
+        let ahead = queue.iter().filter(|order| order.rank() <= (!blocks_download, urgency, Reverse(worth))).count();
         let theirs = queue.iter().filter(|order| order.from == from).count();
         let room = room.saturating_sub(ahead).min(MAX_ORDERS_PER_ASKER.saturating_sub(theirs));
         let taken = request.chunks.drain(..room.min(request.chunks.len()));
@@ -89,6 +93,7 @@ impl Exchange {
             urgency,
             worth,
             catching_up,
+            blocks_download,
             is_starved,
             at: cx.now,
         }));
@@ -130,20 +135,25 @@ impl Exchange {
     ///
     /// A large state's chunk has the bytes of many coded ones, so its turns would take most of the uplink. They are counted
     /// in bytes while deciders wait, and at all times by a peer that is no seeder: it has little to give, and its own upload is long.
+    /// The small steps that hold a download up get every other turn.
     pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
         self.turn += 1;
+        if self.turn % 2 == 1 && self.queues[1].iter().any(|order| order.blocks_download) {
+            return true;
+        }
         if !self.turn.is_multiple_of(CATCH_UP_TURN) {
             return false;
         }
-        let holds_up_round =
-            self.claim.urgency > Urgency::Seeding || self.queues[0].iter().any(|it| it.urgency == Urgency::Deciding);
+        let goes_first = |order: &Order| order.urgency == Urgency::Deciding || steps_go_first(cx);
+        let holds_up_round = self.claim.urgency > Urgency::Seeding || self.queues[0].iter().any(goes_first);
         let parts = cx.charter.full_chunk_bytes(Format::F32) / cx.charter.chunk_bytes(Stage::Contribution);
         !(cx.one_state && holds_up_round) || self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
     }
 
     /// Whether peers that are catching up go ahead of the round's orders. They never do of a decider's or a seeder's.
     pub fn owes_catch_up(&self, cx: &Context) -> bool {
-        cx.one_state && self.owed_bytes >= 0 && self.queues[0].iter().all(|order| order.urgency > Urgency::Seeding)
+        let can_wait = |order: &Order| order.urgency > Urgency::Seeding && !steps_go_first(cx);
+        cx.one_state && self.owed_bytes >= 0 && self.queues[0].iter().all(can_wait)
     }
 
     /// Sends one ordered chunk, if there is one whose receiver is taking them.
@@ -194,6 +204,11 @@ impl Exchange {
         }
         true
     }
+}
+
+/// Whether updates go ahead of the state. Owners' steps are small, and a member that lacks the last is no donor.
+fn steps_go_first(cx: &Context) -> bool {
+    !cx.shards.is_empty()
 }
 
 /// Gives orders back, and says whether that is for want of uplink.
