@@ -29,6 +29,7 @@ mod rendezvous;
 mod resignations;
 mod restarts;
 mod round_endings;
+mod schedules;
 mod shared_invitations;
 mod short_uplinks;
 mod slow_links;
