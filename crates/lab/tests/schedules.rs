@@ -30,9 +30,9 @@ fn in_short_epochs_cable_counts_and_a_link_that_fits_no_format_uploads_nothing()
 }
 
 #[test]
-fn new_rosters_neither_lengthen_a_long_epoch_nor_make_peers_probe_their_links() {
+fn new_rosters_in_a_long_epoch_do_not_make_peers_probe_their_links() {
     let report = homes(30_000, 520, "{ at_s = 100, do = 'join', count = 1, every_s = 45, until_s = 420 }");
     assert!(report.epochs >= 2 && report.epoch_s.max < 200.0, "{report}");
     // An upload of 31 MB and a few sums and steps in each epoch of three minutes. Newcomers' states come from fibre.
-    assert!(report.by_class["cable"].sent_gb_per_hour < 1.5, "{:?}", report.by_class["cable"]);
+    assert!(report.by_class["cable"].sent_gb_per_hour < 1.0, "{:?}", report.by_class["cable"]);
 }

@@ -511,6 +511,8 @@ impl Peer {
             Some(round.next_close_in(self.cx.now, seal_in)?.saturating_sub(upload)).filter(|&cut_in| cut_in <= seal_in)
         });
         let (outlook, window) = (round.outlook_for_cut(self.cx.now), round.window_end().map(|at| at - self.cx.now));
+        // The last round's forecast counted on all of them, and so asks for no top-up.
+        let outlook = if self.training.has_more_than_it_has_cut() { round.outlook(self.cx.now) } else { outlook };
         let least_upload = |format| self.upload_time(round, format, window.is_some());
         let for_now =
             |planned| formats::for_now(&self.cx.charter, planned, (outlook, window), |it| least_upload(Some(it)));

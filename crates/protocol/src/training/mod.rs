@@ -167,6 +167,8 @@ pub(crate) struct Training {
     shares: Shares,
     /// The [`last_top_up`] by the latest request for one.
     last_top_up: Samples,
+    /// Its share of what that request said was lacking.
+    part_of_top_up: Samples,
     pub open_times: OpenTimes,
     /// When it last had a forecast, or turned to a new epoch.
     forecast_at: Time,
@@ -216,6 +218,7 @@ impl Training {
             batch_spans: 0,
             shares: Shares::default(),
             last_top_up: Samples(0),
+            part_of_top_up: Samples(0),
             open_times: OpenTimes::default(),
             forecast_at: cx.now,
             accumulators: Vec::new(),
@@ -255,6 +258,7 @@ impl Training {
             u64::from(self.fingerprints.shares_a_batch(own.filter(|own| own.epoch == tip.epoch), counted));
         if self.epoch != tip.epoch.next() {
             self.shares.on_new_epoch();
+            self.part_of_top_up = Samples(0);
             self.open_times.open(cx.now);
             self.lacks_state_since.get_or_insert(cx.now);
         }
@@ -324,10 +328,16 @@ impl Training {
         (batch as f32 / period.max(ms(1)).as_secs_f32(), (self.lags[0] + self.lags[1]) / 2 + period / 2, self.encoding)
     }
 
-    /// The least size of its next contribution, if it has offered one to this epoch already.
+    /// About how large its next contribution will be, if it has offered one to this epoch already. That must not change
+    /// as the contribution fills, or its upload would grow, and it would be cut before the forecast has counted on.
     pub fn top_up(&self) -> Option<Samples> {
         let batch = Samples(self.rhythm.map_or(0, |(batch, _)| batch.into()));
-        (!self.offers.is_empty()).then(|| self.accumulated(self.epoch).max(batch))
+        (!self.offers.is_empty()).then(|| self.part_of_top_up.max(batch))
+    }
+
+    /// Whether it has samples for this epoch beyond those that it has cut or set aside.
+    pub fn has_more_than_it_has_cut(&self) -> bool {
+        self.accumulated(self.epoch) > Samples(0) && self.cut_samples() + self.kept(self.epoch) > Samples(0)
     }
 
     pub fn offers(&self) -> &[Offer] {
@@ -570,6 +580,7 @@ impl Training {
         if let Outlook::Due { top_up: Some(lacking), .. } = task.outlook {
             let part = self.cut_samples().max(self.shares.dealt);
             self.last_top_up = last_top_up(cx.charter.target, task.seats, part, lacking);
+            self.part_of_top_up = Samples(lacking.0.saturating_mul(part.0) / cx.charter.target.0);
         }
         let has_cut = self.has_cut();
         let (invited, in_reach, last_call) = match task.outlook {
