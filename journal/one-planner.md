@@ -43,6 +43,7 @@ With `trellis`, on new seeds, for 180 s of churn, before the last row but one ab
 | --- | --- | --- | --- | --- |
 | 8,192, 200 | 811 | 446 | 0.26 | 98% |
 | 8,192, 200 | 812 | 441 | 0.22 | 97% |
+| 8,192, 200 | 813 | 382 | 0.22 | 97% |
 | 8,192, 200 | 814 | 430 | 0.25 | 98% |
 | 8,192, 200 | 815 | 407 | 0.23 | 94% |
 | 8,192, 800, for 90 s | 816 | **380** | 0.21 | 89% |
