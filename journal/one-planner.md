@@ -66,6 +66,6 @@ Cable has 1.1 to 1.3 times its share of the samples. On seed 819 the uneven swar
   It stops at 60% of its time, so fewer peers with more samples each would shorten the sums at no cost. That needs turns, and was not built.
 - **Fibre could cut before the seal too.** Single epochs in which it did took 6 s, but it idled for a fifth of the time or more, which costs more learning than the rate gains.
 - **A machine whose batch takes 13 s** cannot reach an epoch of 8 s at staleness 1. It has under a third of its share, and many of its few uploads are late. DSL carries no format in such an epoch.
-- **Each new roster repeats the uploads under way.** In one long run, guests were seated just before a close: that epoch took 442 s where compute allows 370, and the run counted 70% of its uploads. Without the planner that seed counts 99%, and closes 9.1 an hour, not 8.5. We did not trace it.
+- **Each new roster repeats the uploads under way.** In one long run, guests were seated just before a close: that epoch took 442 s where compute allows 370, and the run counted 70% of its uploads. Without the planner that seed counts 99%, and closes 9.1 an hour, not 8.5. Played for 1,500 s, before the last change to top-ups, it counted 42% and moved 593 MB a peer and epoch with newcomers' states, which is 3.6 TB a month. We did not trace it.
 - **Bytes.** At 32,768 the mean peer moves 148 MB an epoch, with the states of newcomers. The planner spends a link's room on finer formats, and puts no price on traffic.
 - **Newcomers share busier uplinks.** In one trial at 8,192, one on cable needed 62 s to catch up.
