@@ -105,6 +105,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [factors](factors.md) | sending a matrix's strong directions apart, and the codes' noise on real models |
 | [short-rounds](short-rounds.md) | where a 400M epoch's time goes, and what shortened it |
 | [one-planner](one-planner.md) | planning who uploads what in an epoch, and probing in long ones |
+| [wavefront](wavefront.md) | sums, steps and spreading chunk by chunk, and the simulator's charges for headers and arithmetic |
 | [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |
 | [capacity-with-adamw](capacity-with-adamw.md) | what 400M parameters cost when every replica runs the optimizer |
 | [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |

@@ -100,3 +100,24 @@ fn a_swarm_that_stops_for_the_night_in_good_order_goes_on_from_its_optimizer_sta
     assert_eq!(resets_after("quit"), 0);
     assert!(resets_after("kill") > 0);
 }
+
+/// Two groups, whose dialable uplinks need 3 s to give everybody the step.
+#[test]
+fn the_step_has_reached_nearly_everybody_by_the_time_that_it_is_sealed() {
+    let text = "
+        run = { target_samples = 2000, padding_mb = 400, padding_width = 1024, padding_optimizer = 'muon', codec = 'factored', checkpoint_every = 10 }
+        class = [{ name = 'fibre', count = 10, samples_per_s = 3, up_mbit = 75, down_mbit = 125, latency_ms = 10 },
+                 { name = 'cable', count = 20, samples_per_s = 3, up_mbit = 10, down_mbit = 75, latency_ms = 25 },
+                 { name = 'nat', count = 40, samples_per_s = 3, up_mbit = 10, down_mbit = 75, latency_ms = 25, reachable = false }]";
+    let lines = play(1, 60, text).lines;
+    let sealed_at = |seal| {
+        let seals = lines.iter().filter(|line| matches!(&line.entry, Entry::Sealed(sealed) if sealed.seal == seal));
+        seals.map(|line| line.t).reduce(f64::min)
+    };
+    let mut lags_s = Vec::from_iter(lines.iter().filter_map(|line| match line.entry {
+        Entry::Applied { epoch: 3.., seal, .. } => Some(line.t - sealed_at(seal)?),
+        _ => None,
+    }));
+    lags_s.sort_by(f64::total_cmp);
+    assert!(lags_s.len() >= 200 && lags_s[lags_s.len() * 9 / 10] < 1.0, "{lags_s:?}");
+}
