@@ -64,7 +64,10 @@ impl Peer {
             (Message::Introduce(other), None) => self.punching.introduce(cx, from, other),
             (Message::Have(have), None) => self.exchange.on_have(cx, &self.uplink, from, *have),
             (Message::Request(request), None) => {
-                let busy = self.round.as_ref().is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY);
+                let busy = self
+                    .round
+                    .as_ref()
+                    .is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY && !round.serves_first(cx.now));
                 self.exchange.on_request(cx, &self.uplink, from, request, busy);
             }
             (Message::Decline(request), None) => self.exchange.on_decline(cx, &self.uplink, from, request),

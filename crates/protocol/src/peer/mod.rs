@@ -673,7 +673,9 @@ impl Peer {
                 is_busy && exchange.serve_starved(cx, uplink)
             }
             SendClass::Parting => self.life != Life::Running && exchange.serve(cx, uplink, false),
-            SendClass::Round => self.round.as_mut().is_some_and(|round| round.feed(cx, uplink)),
+            SendClass::Round => self.round.as_mut().is_some_and(|round| {
+                round.serves_first(cx.now) && exchange.serve_named(cx, uplink) || round.feed(cx, uplink)
+            }),
             SendClass::OwedCatchUp => exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true),
             SendClass::Update if self.round.as_ref().is_some_and(Round::is_previewing) => {
                 exchange.serve_without_queueing(cx, uplink)

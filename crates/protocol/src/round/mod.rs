@@ -276,6 +276,11 @@ impl Round {
         if self.seat.is_some_and(is_strong) { self.timetable.spreading } else { Duration::ZERO }
     }
 
+    /// Whether that goes ahead of its own parts. What a preview has left undone keeps trainers idle, and the next epoch short.
+    pub fn serves_first(&self, now: Time) -> bool {
+        self.placement.is_some() && self.timetable.schedule.is_some() && now < self.entered_at + self.serving
+    }
+
     /// When the next epoch's uploads should have ended, from now, if this one is sealed in so long.
     pub fn next_close_in(&self, now: Time, seal_in: Duration) -> Option<Duration> {
         let forecast = self.member.follower.next_outlook.at(now).within()?;

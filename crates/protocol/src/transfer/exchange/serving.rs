@@ -161,6 +161,12 @@ impl Exchange {
         self.serve_one(cx, uplink, catching_up, |_| true)
     }
 
+    /// The same for an update that has a draft or a seal.
+    pub fn serve_named(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
+        let preview = self.preview.map(|preview| preview.root);
+        self.serve_one(cx, uplink, false, |order| Some(order.root) != preview)
+    }
+
     /// The same for the round, but only orders that the seal waits for may fill the uplink.
     pub fn serve_without_queueing(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
         if self.queues[0].is_empty() || uplink.is_drained(cx) {
@@ -183,7 +189,7 @@ impl Exchange {
         cx: &mut Context,
         uplink: &mut Uplink,
         catching_up: bool,
-        may_go: fn(&Order) -> bool,
+        may_go: impl Fn(&Order) -> bool,
     ) -> bool {
         let queue = &mut self.queues[usize::from(catching_up)];
         let ranked = queue.iter().enumerate().filter(|(_, order)| may_go(order)).map(|(at, order)| (order.rank(), at));
