@@ -507,8 +507,7 @@ impl Peer {
         let means = round.means(&self.uplink, &self.training, CUT_MARGIN);
         let parts = round.parts(&self.training, means);
         let next_cut_in = self.training.open_times.seal_in(self.cx.now).zip(means).and_then(|(seal_in, means)| {
-            let sending = means.upload(self.cx.charter.upload_bytes(parts[1].format));
-            let upload = sending.max(round.least_lead()) + means.encoding.get();
+            let upload = means.upload(self.cx.charter.upload_bytes(parts[1].format)) + means.encoding.get();
             Some(round.next_close_in(self.cx.now, seal_in)?.saturating_sub(upload)).filter(|&cut_in| cut_in <= seal_in)
         });
         let (outlook, window) = (round.outlook_for_cut(self.cx.now), round.window_end().map(|at| at - self.cx.now));

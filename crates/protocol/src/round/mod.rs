@@ -242,11 +242,6 @@ impl Round {
         self.timetable.head_start(self.past.dropouts.churn)
     }
 
-    /// See [`Timetable::least_lead`].
-    pub fn least_lead(&self) -> Duration {
-        self.timetable.least_lead(self.past.dropouts.churn)
-    }
-
     /// See [`Timetable::time_for`]. One that `is_late`, such as a top-up, takes only what its link needs.
     pub fn time_to_upload(&self, uplink: &Uplink, bytes: u64, is_late: bool) -> Duration {
         let time = if is_late { Timetable::sending } else { Timetable::time_for };

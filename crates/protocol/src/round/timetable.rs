@@ -24,9 +24,8 @@ use crate::wire::message::Churn;
 const SUMMING_OVER_SENDING: f64 = 4.0;
 /// Parts in a fitted codec are decoded one by one, and keepers step them, which takes so many times as long again.
 const FITTED_SUMMING: f64 = 2.5;
-/// A quick upload begins so many head starts before the close. A planned epoch's is most of its window already.
+/// A quick upload begins so many head starts before the close.
 const QUICK_UPLOADS_LEAD: f64 = 1.3;
-const PLANNED_LEAD: f64 = 1.1;
 /// Where summing takes more than this part of an upload, the owners' links are full anyway. To overlap would then only
 /// hold up updates and stragglers.
 const MOST_SUMMING: f64 = 0.75;
@@ -123,12 +122,7 @@ impl Timetable {
     /// How long before the close to begin an upload. An owner's sums need the same uplink, and a quick upload must be
     /// well under way when the sets are named.
     pub fn time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
-        self.sending(churn, uplink, bytes).max(self.least_lead(churn))
-    }
-
-    /// The least of that.
-    pub fn least_lead(&self, churn: Churn) -> Duration {
-        self.head_start(churn).mul_f64(if self.schedule.is_some() { PLANNED_LEAD } else { QUICK_UPLOADS_LEAD })
+        self.sending(churn, uplink, bytes).max(self.head_start(churn).mul_f64(QUICK_UPLOADS_LEAD))
     }
 
     /// For how long that takes the uplink.
