@@ -29,8 +29,11 @@ const QUICK_UPLOADS_LEAD: f64 = 1.3;
 /// Where summing takes more than this part of an upload, the owners' links are full anyway. To overlap would then only
 /// hold up updates and stragglers.
 const MOST_SUMMING: f64 = 0.75;
-/// A planned epoch's uploads all end together, so its head start may be this much of one, and not just half.
-const MOST_PLANNED: f64 = 0.85;
+/// A planned epoch's head start covers the sending of sums and the preview, up to this part of an upload.
+const MOST_FOR_LINKS: f64 = 0.85;
+/// It covers the owners' arithmetic only up to this part. Quick links cut before it begins, and the later they do, the
+/// better they make up for a shortfall. Top-ups would double the arithmetic, and lengthen the head start further.
+const MOST_FOR_ARITHMETIC: f64 = 0.35;
 /// With no plan, a link uploads for this share of the time from a seal to the next close.
 const UNPLANNED_SHARE: f64 = 0.9;
 /// A shorter head start would be lost in the error of the members' estimates.
@@ -67,13 +70,18 @@ impl Timetable {
         let hidden = plan.roster.0.len() - plan.servers.len();
         let spreading = hidden as f64 * charter.bytes(Stage::Update) as f64 / bytes_per_s.max(1.0);
         let has_room = summing <= typical_upload.mul_f64(MOST_SUMMING);
-        let summing = if charter.upload_formats().next().is_some() { summing.mul_f64(FITTED_SUMMING) } else { summing };
-        let head_start = match (schedule.map(|schedule| schedule.arithmetic.get()), has_room) {
-            (Some(arithmetic), true) => summing.max(arithmetic).min(typical_upload.mul_f64(MOST_PLANNED)),
-            // The links are full, but the processors need not wait for them.
-            (Some(arithmetic), false) => arithmetic.min(typical_upload / 2),
-            (None, true) => summing.min(typical_upload / 2),
-            (None, false) => Duration::ZERO,
+        let spreading = Duration::from_secs_f64(if bytes_per_s > 0.0 { spreading } else { 0.0 });
+        let head_start = match schedule {
+            Some(Schedule { arithmetic, .. }) => {
+                let links = if has_room { summing + spreading } else { Duration::ZERO };
+                let most = |share| typical_upload.mul_f64(share);
+                links.min(most(MOST_FOR_LINKS)).max(arithmetic.get().min(most(MOST_FOR_ARITHMETIC)))
+            }
+            None if !has_room => Duration::ZERO,
+            None if charter.upload_formats().next().is_some() => {
+                summing.mul_f64(FITTED_SUMMING).min(typical_upload / 2)
+            }
+            None => summing.min(typical_upload / 2),
         };
         Self {
             entered_at: now,
@@ -83,7 +91,7 @@ impl Timetable {
             head_start: if head_start >= LEAST_HEAD_START { head_start } else { Duration::ZERO },
             foreseen: None,
             sum_bytes: 0,
-            spreading: Duration::from_secs_f64(if bytes_per_s > 0.0 { spreading } else { 0.0 }),
+            spreading,
             schedule,
             next: None,
         }
