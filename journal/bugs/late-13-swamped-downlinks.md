@@ -100,7 +100,8 @@ Staying in the round whose seal the anchor names was tried, and left out: seeds 
 In seed 32 the peer got no anchor for 25 s while the first update was spread, and an anchor is fresh for 24 s.
 
 When a group's host dies and the round is begun again, the news can reach a member half a minute late. Its held-up hails can draw another back into the old round meanwhile. Both are then found gone, and their chunks are sent again.
-That was in 2 of 10 seeds with six peers on 2 Mbit/s, of which one was traced, and never when another owner died. No fix was tried. The expected failure is `no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks`.
+That was in 2 of 10 seeds with six peers on 2 Mbit/s, of which one was traced, and never when another owner died. One cause was that a peer left a working round by papers that called the other stale, which it no longer does.
+Four of 39 seeds still have such a replacement, and were not traced. The expected failure is `no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks`.
 
 A round is still mustered again now and then, and saves are often late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md). Messages would have to overtake chunks to end all of this. That was not tried.
 Three peers of six whose uplinks fall from 200 Mbit/s to 1 also fell apart, and were not played again.

@@ -179,7 +179,7 @@ fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_o
     assert!(plays.iter().flatten().all(|t| (60.0..70.0).contains(t)), "{plays:?}");
 }
 
-/// One seed in five has that, so this plays until it finds one.
+/// One seed in ten has that, so this plays until it finds one.
 #[test]
 #[should_panic(expected = "known issue LATE 13")]
 fn no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks() {
