@@ -80,6 +80,9 @@ With `trellis` and the planner, so not by these changes alone. All but the first
 | 8,192 | **800** | 41 | **384** | 11.7 |
 | 32,768 | 200 | 31 | 222 | 16.8 |
 
+In deaths-at-the-peak, on the final code and seeds 51 and 52, the longest epochs were **41.7** and 33.3 s, and the rates 192 and 176 an hour. The long ones have top-ups, and in seed 52 so have most epochs after the first deaths.
+Before the planner the longest was 21 s and the rate 211, but on seed 1 and with `factored`. We did not play these seeds on the old code.
+
 
 ## What lost
 
