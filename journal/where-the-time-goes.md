@@ -100,3 +100,8 @@ The mean epoch's phases: computing 3.9, uploading 1.8, gathering 12.7, drafting 
 - **Arithmetic starved the network.** After each seal all peers step and encode at once, and fibre's thread then waited for a core for half of the time. Members took 1.7 to 3 s to find their groups, and up to 52 owners an epoch were taken for gone.
 - **The tail is the step's spreading:** 4 s from half to 90%, and 4 s more to the last, who were mostly undialable and on DSL. They waited half of that time for somebody to serve them.
 - At 8,192 samples only 151 of 800 peers' uploads counted, yet cable and DSL sent for 40 to 50% of the time.
+
+## The next questions
+
+The round was then rebuilt, and the network and the arithmetic made cheaper, mostly by the simulator and by benchmarks of one peer. **Do 128 real peers, with packets of 1,500 bytes and a tenth killed, gain what the simulator does, and does
+`trellis`, which costs twice the arithmetic, slow them?** And then, with 800: where does the time go now?
