@@ -33,6 +33,9 @@ One EPYC core at 3.56 GHz, measured with bare loops: each cycle it does two 512-
 
 "AVX2 only" is the same core with `--cfg disable_dispatch_avx512`, which BLAKE3 and `faer` ignore. No ARM machine was run. There Muon stays in `f32`.
 
+The same on another EPYC that ran nothing else, three runs in turn, gained less. Muon fell from 39 to 42 to 23 or 24, sums of 1 of 32 from 5.1 to 3.1 to 3.4, sums of 1 bit from 6.3 to 5.6, and the step from 1.03 to 0.87.
+**Encoding 1 bit took 1.84, 2.76 and 2.52 there, against 2.14 before.** So it was slower in two runs of three, which we have not traced. 1 of 32 fell from 1.5 to 1.2 in all.
+
 Six real peers at 400M with Muon and `factored`, for 60 s, with `perf` counting each thread's time. The new build had other changes too, such as keepers on every member, so its epochs and wall times say nothing about these.
 
 | core-seconds | db21311a | new |
