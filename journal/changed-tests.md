@@ -792,3 +792,25 @@ These came after that review, and another model read them. It refused the first 
 | `test_published.py`, `test_muon.py` | Their models have a dropout of 0, where they were in `eval()` | `minimize` puts a model in training mode |
 | Five tests of the node that arrange two voters | Their runs have version 3002. Nothing else changed | Version 3003 never seats two |
 | `a_peer_without_a_vote_waits_for_the_only_voter_...` | Before the claim it must wait for one, with no epoch, where it trained unbacked | Doubt is deleted |
+
+## Since db21311a
+
+A model that wrote none of these changes read the diffs of tests, scenarios, the checker and the simulator up to 4cdd338c, and the first row's. It ran none of these tests, so every measured figure is an author's.
+No seed, time or limit of a fault test was changed. One's link was. *Undeclared* means that no author's note had it.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| `but_no_seal_waits_for_it_while_its_disk_stays_full`, and LATE 1144's expected failure | The server has 8.448 Mbit/s, where it had 8, since the simulator now charges for headers | As strict, to 0.15%: 8.436 carries the old payload. db21311a misses the count too when its line is cut by as much |
+| The simulator | It charges headers, and arithmetic in mid-round. Two kernels cost less. A punch no longer waits for a plain dial. Handshakes wait longer on an overloaded peer | Harder on the whole. The last two are easier, and are meant to follow the node |
+| `newcomers_that_cannot_be_dialled_pass_the_state_on_through_punched_holes` | No longer expected to fail | Stricter. It passes partly by that change to the simulator's punches |
+| The crowds in `uneven.rs`, and scenarios with `codec = "auto"`. Undeclared | They now play `trellis`, where they played `factored`. `scenario/tests.rs` expects that | The same limits on another workload. They no longer cover `factored` |
+| Five tests of `formats::planned` | Deleted with that rule. `schedule.rs` tests the planner | **Looser.** Nothing tests a lone peer's format. That a typical link keeps its accuracy in short epochs is given up on purpose |
+| Three tests in `test_gate.py`. Undeclared | Deleted with the gate's own codes, as it now calls the product's. Two others need the examples built, and one no longer runs two trials at once | **Looser.** No second implementation checks the Rust codes any more |
+| QUIC's tests in `quic/tests` | Their receivers are nodes, which write stamps | The same limits. **Narrower:** only the test of filling the line is kept for receivers of older releases, and not those of a housemate, a collapse or a handshake |
+| `noise_stays_in_its_block_and_zero_blocks_stay_zero`. Undeclared | `trellis` has the bound of formats below one bit, 30, at every size | As strict for the old codecs. Its sizes above one bit have three times the room that others have |
+| Three tests in `addresses.rs`, and the hostile swarm | They accept `Action::Try` for `Action::Greet` | **A little looser.** A try may be rationed, and they do not see that. The ration has a test of its own |
+| `muon_takes_the_matrices_and_adam_the_rest_...`. Undeclared | It names `staleness = 0`, and asserts the lookahead of `trellis` | As strict, but the lookahead that `fitted` gets by default is no longer asserted |
+| The test of row starts in `rows.rs`. Undeclared | A tensor's end is listed twice | As strict |
+| `a_monthly_budget_gives_the_target_that_fits` | It names 800 trainers | As strict |
+| The tests of local steps, which are new | The reference drops moments where the product does, and reads `_is_just_cut`. An amended rate's bound is three times as wide, but holds from its first epoch and with outer momentum. The outer momentum falls with the rate | The reference is **less independent** than its first form. `local-storm` in outside/ checks the moments without it |
+| The lab's checker, fixtures and helpers | The checker passes over `Usage` lines. New fields, arguments and codecs | As strict |

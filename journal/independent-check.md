@@ -736,3 +736,33 @@ The load was 100 to 300 on 32 cores, and at first twelve cases together got 1.4 
 
 **Not played in the last check: 51 of 111 cases.** These 15 were not played on any of the four builds: `heavy`, `large`, `stragglers`, `first-peer-wiped`, `most-disks-old`, `one-old-disk-of-three`, `one-empty-disk-of-three`, `old-disk-behind-a-cut`, `named-peer-gone`, `steward-restored-after-bedtime`, `steward-restored-after-a-warrant`, `revoked-down-to-two`, `torch-nan-batches`, `amended-owners`, `rolling-upgrade`.
 The others were played only before the last changes: `holders-last`, `loners`, `old-disks-first`, `dwindling`, `damaged-disks`, `nan-batches`, `crowd-churn`, `revolving`, `starved`, `moving-storm`, `alone-storm`, `early-storm`, `small-storm`, `full-holders`, `blinks`, `thin-lines`, `short-cuts`, `deciders-cut-off`, `naps`, `export-behind-a-cut`, `bad-pairs`, `many-bad-pairs`, `blackout-of-two`, `recovered-too-soon`, `crash-loop`, `one-bad-pair`, `small-packets-only`, `sleeper`, `half-leave`, `fourth-invitation-and-restarts`, `first-peer-twice`, `few-disks-old`, `fork-recovered`, `steward-cut-off`, `bedtime`, `torch-storm`.
+
+## Previews, trellis and local steps, from db21311a to 4cdd338c
+
+A model that wrote none of the product checked the rebuilt round. **No peer was given a wrong or unsealed state in any record.** Two cases failed on time.
+
+Any case under Muon reaches the planner and previews, but there the ledger could not show a partial mean. None had `trellis`, local steps, a matrix large enough for integers, or enough work for an undialable keeper.
+So [five cases](../outside/preview_cases.py) were added. They kill, freeze and cut off keepers, and give them old and empty disks, between an epoch's last batch and its seal. With `--optimizer keepers` any case's steps are recomputed exactly.
+
+| promise | how the record is held to it |
+| --- | --- |
+| No user gets a previewed step, or a trainer's own weights | Every answer's epoch and hash are a seal's, and all peers have the same bits for a hash |
+| An update is made of whole contributions with its tag | In `f32`, recomputed to 0.00001. Under `trellis`, by least squares in each matrix, with nine formats in one run |
+| With local steps a seal is the weighted mean of the movements that it names, a second one has the first, and first moments keep only sealed batches | Each batch's share of the step is worked out. A last step that was cut short is only bounded |
+
+**They can fail.** Violations are [planted in records](../python/tests/test_outside_previews.py). And in a copy of e88a643a, keepers kept a previewed step when the named set changed. `previews-in-groups` and `local-storm` caught that, with seed 14602.
+In `previews-storm` no set changed. That copy also counted that 98% of drafts met a preview. Sets changed seldom, 11 times at keepers in three runs, so a rarer fault there could be missed.
+
+| build, load on 32 cores | held | failed |
+| --- | --- | --- |
+| e88a643a, seeds 14600 to 14603, 90 to 175 | `previews-storm`, `previews-in-groups`, `trellis-storm`, `local-storm` twice, `hidden-keepers` twice, `torch-storm`, `dense-storm` (whose package was replaced in mid-run) | Two drafts of `hidden-keepers`, by the rig: it wrote the ledger into the wrong tensor, and a shell's end sent its peers SIGHUP |
+| a040013a, 14610 and 14611, 50 to 80 | `previews-storm`, `trellis-storm`, `local-storm` twice. With `keepers`: `storm`, `owners-storm`, `blackouts`, `partition`, `nan-batches`, `weights-and-clipping`. With Muon: `long-uploads` | `home-storm` 14611, with `keepers` |
+| 985cb041, 14620 and 14621, 28 to 44 | `previews-in-groups`. With `keepers`: `small-storm`, `rollback`, `turnover`, `damaged-disks`, `old-disks-first`, `deciders-cut-off`, `full-disks`, `blinks`. With Muon: `power-cuts`, `nights-storm`, `paused-and-ended`, `half-leave`. With SGD: `amended-storm`, `recover` | `punched-storm` 14620, with Muon |
+| 4cdd338c, 14630 and 14631, 39 to 73, on six cores | `previews-storm` twice, `previews-in-groups`, `hidden-keepers`, `trellis-storm`, `local-storm` twice. With `keepers`: `storm`, `partition`. With Muon: `home-storm`, `owners-storm`, `blackouts`, `long-uploads`. With SGD: `exports-in-a-storm` | `punched-storm` 14620, with Muon |
+
+- **`home-storm`: not backed in time.** A peer whose batches take up to 2.25 s had no backed answer for 3.16 s, where 3 are allowed. Epochs took 0.5 s, and its `backed_epoch` kept up. That seed was not played again.
+- **`punched-storm`: no newcomer is in step after 180 s,** so no fault was played. The first peer has 1 Mbit/s, and needs 67 s for one copy of the state. Each epoch adds a whole state to the newcomers' downloads, though an update is 99 kB.
+  a040013a and db21311a do the same, so it is older than these changes. At e41b91c9 the case got past its start. The cause was not traced. It is noted under [LATE 56](bugs/late-56-a-crowd-is-late.md).
+
+**Not checked:** 82 of the 108 older cases; `trellis` in several groups, or through punched holes; local steps with Muon, a lossy codec, outer momentum, clipping, amendments or several ranks; optimizer states that are kept over a night;
+Muon's momentum after a void preview; mixed releases; and timeouts that stretch, beyond what the machine's load brought about. The simulator's storms draw neither `trellis` nor local steps.
