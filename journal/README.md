@@ -99,6 +99,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | --- | --- |
 | [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
 | [keepers](keepers.md) | how owners keep shards of the optimizer from round to round, and what their loss costs |
+| [Muon on every member](muon-on-every-member.md) | keepers that cannot be dialled, steps that begin early, and states that last a night |
+| [catching up on every uplink](catching-up-on-every-uplink.md) | a batch of machines, an early riser and returning friends, against what their links allow |
 | [uneven swarms](uneven-swarms.md) | servers among homes, an exodus, a crowd and deaths: what each costs, and what was changed |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |
