@@ -38,10 +38,13 @@ fn an_address_that_came_while_the_disk_was_full_is_written_down_afterwards() {
 
 /// An update takes 4 s of the server's uplink, and the state 12 s. So a peer that no seal waits for falls ever further behind.
 pub fn beside_a_busy_server(full_for_s: u32) -> impl Iterator<Item = Played> {
-    beside_a_busy_server_with(full_for_s, false)
+    beside_a_busy_server_with(full_for_s, false, 8.0)
 }
 
-fn beside_a_busy_server_with(full_for_s: u32, overtaking: bool) -> impl Iterator<Item = Played> {
+/// A line that carries 8 Mbit/s beside its packets' headers. The server's uplink alone then allows 17 seals.
+const EIGHT_OF_PAYLOAD: f64 = 8.0 * 1.056;
+
+fn beside_a_busy_server_with(full_for_s: u32, overtaking: bool, up_mbit: f64) -> impl Iterator<Item = Played> {
     (1..=20).map(move |seed| {
         let text = format!(
             r#"
@@ -50,7 +53,7 @@ fn beside_a_busy_server_with(full_for_s: u32, overtaking: bool) -> impl Iterator
             overtaking = {overtaking}
             run = {{ target_samples = 95, padding_mb = 4, padding_optimizer = "adamw", checkpoint_every = 5, codec = "f32" }}
             class = [
-                {{ name = "server", count = 1, samples_per_s = 5, up_mbit = 8, latency_ms = 10 }},
+                {{ name = "server", count = 1, samples_per_s = 5, up_mbit = {up_mbit}, latency_ms = 10 }},
                 {{ name = "sound", count = 3, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false }},
                 {{ name = "full", count = 1, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false }},
             ]
@@ -80,7 +83,7 @@ fn a_peer_that_fell_behind_on_a_full_disk_catches_up_from_a_busy_server_once_it_
 
 #[test]
 fn but_no_seal_waits_for_it_while_its_disk_stays_full() {
-    for played in beside_a_busy_server(1000).take(4) {
+    for played in beside_a_busy_server_with(1000, false, EIGHT_OF_PAYLOAD).take(4) {
         let seals = played.lines.iter().filter(|line| matches!(line.entry, Entry::Sealed { .. })).count();
         assert!(seals >= 17, "only {seals} epochs have closed");
     }
@@ -89,7 +92,7 @@ fn but_no_seal_waits_for_it_while_its_disk_stays_full() {
 #[test]
 #[should_panic(expected = "known issue LATE 1144")]
 fn as_many_epochs_close_where_messages_overtake_chunks() {
-    for played in beside_a_busy_server_with(1000, true) {
+    for played in beside_a_busy_server_with(1000, true, EIGHT_OF_PAYLOAD) {
         let seals = played.lines.iter().filter(|line| matches!(line.entry, Entry::Sealed { .. })).count();
         assert!(seals >= 17, "known issue LATE 1144: only {seals} epochs have closed");
     }
