@@ -339,3 +339,9 @@ fn the_two_sides_of_a_cut_give_no_number_to_two_states() {
     let are_distinct = history.seals().filter(|seal| seal.is_step()).all(|seal| numbers.insert(seal.epoch));
     assert!(are_distinct, "known issue LIMIT 8: both sides have closed an epoch of one number");
 }
+
+#[test]
+#[should_panic(expected = "cases/81000367.toml")]
+fn late_1502_no_peer_waits_for_a_state_without_cause_after_an_order() {
+    crate::pinned::replay(&[81000367]);
+}
