@@ -26,6 +26,11 @@ pub struct Seating {
 }
 
 impl Seating {
+    /// False for a guest.
+    pub fn has_seat(&self) -> bool {
+        self.seat.is_some()
+    }
+
     /// The samples of each contributor to the last seal.
     fn last_samples(&self) -> BTreeMap<PeerKey, u64> {
         let mut samples = BTreeMap::new();
