@@ -94,7 +94,7 @@ Up to 9 s of silence were allowed on connections with a long hold-up. Peers on l
 ## What is left
 
 The anchor of a checkpoint can reach a peer seconds before the seal that it names, since the two come over different connections. That peer leaves its round. It then says that it waits for a quorum, and does not train,
-until it has the update: 28 s in the play that was traced. It goes on by itself. Five plays of 28 with eight peers on 4 Mbit/s had one. The expected failure is `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there`.
+until it has the update: 28 s in the play that was traced. It goes on by itself. Five plays of 28 with eight peers on 4 Mbit/s had one. Since rounds are planned, none of the sixty plays of `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there` has one, though nothing was done about the cause.
 
 Staying in the round whose seal the anchor names was tried, and left out: seeds 32, 33, 43 and 56 of that test fail with it as without. They fail before any checkpoint, for another cause.
 In seed 32 the peer got no anchor for 25 s while the first update was spread, and an anchor is fresh for 24 s.

@@ -133,9 +133,8 @@ fn a_swarm_whose_uplinks_are_all_thin_stays_in_step() {
     }
 }
 
-/// A checkpoint's anchor reaches some peer before the seal that it names. That is rare, so this plays until it finds one.
+/// A checkpoint's anchor reaches some peer before the seal that it names. That is rare, so this plays many.
 #[test]
-#[should_panic(expected = "known issue LATE 13")]
 fn no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there() {
     let text = "duration_s = 300
         run = { target_samples = 800, padding_mb = 40, checkpoint_every = 2 }
@@ -145,7 +144,7 @@ fn no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there() {
         let report = &played.report;
         let waits = report.violations.iter().any(|it| it.evidence.contains("waits for quorum without cause"));
         assert!(played.halt.is_none(), "seed {seed}: {report}");
-        assert!(!waits, "known issue LATE 13: seed {seed}: {report}");
+        assert!(!waits, "seed {seed}: {report}");
     }
 }
 

@@ -180,8 +180,12 @@ impl<'a> Watch<'a> {
     fn begin(&mut self, at_s: f64) -> Blackout<'a> {
         let Self { history, holdings, .. } = &*self;
         let head = holdings.newest().map(|anchor| anchor.head);
+        // What is sealed without knowledge of a rollback is undone by it too, though it comes later.
+        let rollback = holdings.newest().map_or(0, |anchor| anchor.rollback);
+        let knows_of_it = |seal| history.seal(seal).is_some_and(|it| it.sealed.rollback.unwrap_or(0) >= rollback);
         let closed = |seal: Digest| {
-            let is_anchored = head.is_none_or(|head| history.descends(seal, head) || history.descends(head, seal));
+            let is_anchored = head
+                .is_none_or(|head| history.descends(seal, head) && knows_of_it(seal) || history.descends(head, seal));
             (is_anchored && holdings.is_admissible(seal)).then(|| history.closed(seal))
         };
         let told_by: BTreeMap<_, _> =

@@ -106,6 +106,17 @@ impl Peer {
         if *held > self.replica.position().map(|seal| seal.rank()) || *held == Some(ours) && !self.replica.is_ready() {
             self.exchange.suggest(&self.cx, info.contact);
         }
+        // A round with no dialable member has nobody to introduce its guests, so any dialable peer is asked to.
+        if let Some(leader) = self.leader_out_of_reach().filter(|_| info.contact.address.is_some()) {
+            self.cx.send(info.contact, Message::Introduce(leader));
+        }
+    }
+
+    /// Its leader, if it is a guest of a round in which nobody can be dialled, and has no connection to that peer.
+    fn leader_out_of_reach(&self) -> Option<PeerId> {
+        let round = self.round.as_ref().filter(|round| round.seat.is_none() && self.cx.me.address.is_none())?;
+        let is_hidden = || round.plan.roster.0.iter().all(|member| member.info.contact.address.is_none());
+        Some(round.leader()).filter(|&leader| self.cx.was_lost(leader) && is_hidden())
     }
 
     pub(super) fn tell_waiting(&mut self) {
