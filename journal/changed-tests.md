@@ -814,3 +814,11 @@ No seed, time or limit of a fault test was changed. One's link was. *Undeclared*
 | `a_monthly_budget_gives_the_target_that_fits` | It names 800 trainers | As strict |
 | The tests of local steps, which are new | The reference drops moments where the product does, and reads `_is_just_cut`. An amended rate's bound is three times as wide, but holds from its first epoch and with outer momentum. The outer momentum falls with the rate | The reference is **less independent** than its first form. `local-storm` in outside/ checks the moments without it |
 | The lab's checker, fixtures and helpers | The checker passes over `Usage` lines. New fields, arguments and codecs | As strict |
+
+After that review, another model read these three.
+
+| test | what changed | verdict |
+| --- | --- | --- |
+| The hostile swarm's `is_seated` | It asks whether the seating has a seat, since guests have a seating too now | As strict |
+| The checker of blackouts | Updates that were sealed after a rollback, by peers that had not heard of it, no longer count as lost. Storm 684 showed it | **A little looser,** and right: the protocol discards those seals by design. The reviewer found that a rollback which reached nobody excused them too, and that was then closed |
+| `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there` | No longer expected to fail | Stricter |

@@ -105,3 +105,71 @@ The mean epoch's phases: computing 3.9, uploading 1.8, gathering 12.7, drafting 
 
 The round was then rebuilt, and the network and the arithmetic made cheaper, mostly by the simulator and by benchmarks of one peer. **Do 128 real peers, with packets of 1,500 bytes and a tenth killed, gain what the simulator does, and does
 `trellis`, which costs twice the arithmetic, slow them?** And then, with 800: where does the time go now?
+
+## After: 128 real peers
+
+At 907d8b55, with `--online 128` on 43 machines of eight cores, some without AVX-512, and packets of 1,500 bytes. Each is one run of 9 to 12 epochs, where 40 were wanted. Three of them kill a tenth at 70 s, and end with 65 s of calm.
+
+| samples | codec | a tenth killed | epochs an hour | median epoch, s | simulated, an hour | effective samples an epoch | slowest newcomer, s | core-seconds an epoch: the median peer, the busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 32,768 | `trellis` | yes | 167 | 19.7 | 215¹ | 3,518 | 26 | 13.7, 51 |
+| 32,768 | `factored` | yes | **196** | 18.4 | 214¹ | 2,813 | 62 | 9.7, 32 |
+| 8,192 | `trellis` | yes | 230 | 13.4 | 430¹ | 812 | **74, which broke promise 4** | 11.8, 38 |
+| 8,192 | `factored` | no | **344** | 10.0 | 464¹ | 692 | 19 | 7.5, 24 |
+
+¹ One seed, with nobody killed. Compute allowed 224 and about 900 on the real peers, with the deaths.
+
+**`trellis` does slow real peers,** by more than the simulator says. By [the gate's rule](trellis.md) an epoch teaches as its effective samples to the power 0.75. So at 32,768 samples it gains 18% an epoch and loses 7% in the median epoch and 15% in the rate.
+That is a tie or a small gain, and it stays the default. At 8,192 it gains 13% and loses 25% in the median epoch, so `factored` wins there. `init` does not know that yet.
+
+## After: 800 real peers, at 5ee2b927
+
+The main job as before, now with `trellis`. Some machines lacked AVX-512, which none did before.
+
+| | first epoch | later epochs | the limit | times the limit |
+| --- | --- | --- | --- | --- |
+| before | 156 s | 38 s | 15.0 s | 2.5 |
+| after | 78 s | 50 s, and then three of 21 to 26 s | 15.0 s | 3.3, and then 1.5 |
+
+The second epoch is again the worst, and worse than it was. The report counts the first three of these, which is 114 an hour; the last three are about 155. Thirteen newcomers took a median 17 s, and 35 s at most. No promise was broken.
+**We meant to play 8,192 samples too, and by mistake gave the machines back before that run had closed its second epoch.** Its first took 57 s.
+
+The mean epoch's phases: computing 6.1, uploading 11.7, gathering 9.7, drafting 1.2, fetching 1.1, voting 0.4 s.
+
+| seconds after the last seal | machines | half | 90% | last | the last tenth |
+| --- | --- | --- | --- | --- | --- |
+| found its group | 803 | 0.9 | 1.8 | 20.4 | cable 22%, cable-nat 19%; new or disturbed 3% |
+| cut and encoded | 520 | 2.5 | 7.9 | 9.9 | fibre-nat 52%, fibre 41%; new or disturbed 0% |
+| uploaded | 520 | 13.2 | 15.3 | 19.4 | cable 36%, cable-nat 34%; new or disturbed 0% |
+| its group summed | 12 | 15.7 | 19.4 | 20.4 | fibre 100%; new or disturbed 0% |
+| had the update and the seal | 800 | 23.6 | 23.9 | 26.2 | dsl-nat 26%, cable-nat 20%; new or disturbed 1% |
+| applied the update | 800 | 24.1 | 24.5 | 26.6 | dsl-nat 25%, cable-nat 19%; new or disturbed 1% |
+
+| % of the time, up to the 90% (and of the last tenth) | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| found its group | 13 (13) | 16 (15) | 4 (5) | 27 (28) | 16 (17) | 1 (1) | 56 (55) |
+| cut and encoded | 40 (33) | 14 (21) | 4 (5) | 10 (6) | 9 (10) | 17 (11) | 44 (50) |
+| uploaded | 9 (9) | 19 (16) | 3 (3) | 91 (87) | 6 (5) | 3 (1) | 9 (14) |
+| its group summed | 64 (58) | 64 (70) | 8 (7) | 28 (34) | 33 (38) | 4 (6) | 18 (16) |
+| had the update and the seal | 17 (16) | 26 (18) | 7 (6) | 43 (33) | 24 (21) | 0 (0) | 38 (47) |
+| applied the update | 98 (99) | 20 (14) | 17 (11) | 56 (45) | 2 (2) | 12 (15) | 1 (1) |
+
+| % of whole epochs | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting | of it in computing | of it in uploading | of it in gathering | of it in drafting | of it in fetching | of it in voting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cable | 21 | 19 | 3 | 60 | 9 | 7 | 26 | 4 | 4 | 14 | 3 | 1 | 0 |
+| cable-nat | 17 | 11 | 2 | 52 | 2 | 7 | 33 | 7 | 5 | 16 | 3 | 2 | 1 |
+| dsl | 13 | 12 | 3 | 62 | 11 | 7 | 29 | 3 | 7 | 15 | 3 | 1 | 0 |
+| dsl-nat | 13 | 10 | 1 | 55 | 11 | 7 | 35 | 4 | 10 | 15 | 3 | 2 | 1 |
+| fibre | 34 | 46 | 7 | 24 | 23 | 8 | 32 | 7 | 13 | 11 | 1 | 0 | 0 |
+| fibre-nat | 15 | 10 | 1 | 11 | 1 | 7 | 69 | 11 | 24 | 28 | 3 | 2 | 1 |
+| old-nat | 14 | 8 | 2 | 19 | 2 | 7 | 64 | 9 | 19 | 28 | 4 | 3 | 1 |
+
+### What stands in the way
+
+- **The tail after the seal is gone.** Nine in ten have the update 0.3 s after half do, where that took 1.5 to 4 s. About ten owners were replaced as collapsed in the whole run, and the last three epochs reset 9 shards.
+- **Dialable fibre does the sums, and is short of processor for them.** While groups sum, their leaders compute for 64% of the time and their network threads run as much, and the slowest group ends 4.7 s after the median one. Undialable fibre waits for 69% of an epoch.
+  So the sums' work must be spread over those 120 machines, or made cheaper. The sums cost by the number of parts and not by their bytes, so coarse uploads are the dear ones.
+- **Cable's uplink is full while it uploads,** at 91%, but that is only half of an epoch.
+- **The second epoch takes twice the others' time.** Uploads were not enough for over 20 s, and 26 owners were taken for gone just after the first seal, while every peer wrote its first journal. It was not traced.
+- **The simulator is still too kind:** with 200 online it has 16 to 17.5 s. With `core_share` it showed the false collapses, but it has no limit on a peer's cores for arithmetic beside the network.
+- The machines flatter nobody: four peers share eight cores with the tunnels, and the stand-in's made-up gradient counts as arithmetic.
