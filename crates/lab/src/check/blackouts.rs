@@ -181,7 +181,7 @@ impl<'a> Watch<'a> {
         let Self { history, holdings, .. } = &*self;
         let head = holdings.newest().map(|anchor| anchor.head);
         // What is sealed without knowledge of a rollback is undone by it too, though it comes later.
-        let rollback = holdings.newest().map_or(0, |anchor| anchor.rollback);
+        let rollback = holdings.delivered_rollback();
         let knows_of_it = |seal| history.seal(seal).is_some_and(|it| it.sealed.rollback.unwrap_or(0) >= rollback);
         let closed = |seal: Digest| {
             let is_anchored = head

@@ -200,6 +200,11 @@ impl<'a> Holdings<'a> {
         self.newest.map(|(newest, _)| newest)
     }
 
+    /// The era of the last rollback, but for one that could reach nobody.
+    pub fn delivered_rollback(&self) -> u64 {
+        self.overruled.or(self.newest()).map_or(0, |anchor| anchor.rollback)
+    }
+
     /// Whether a swarm may go on from a seal.
     pub fn is_admissible(&self, seal: Digest) -> bool {
         self.newest().is_none_or(|newest| self.history.descends(seal, newest.floor))
