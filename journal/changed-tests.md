@@ -822,3 +822,4 @@ After that review, another model read these three.
 | The hostile swarm's `is_seated` | It asks whether the seating has a seat, since guests have a seating too now | As strict |
 | The checker of blackouts | Updates that were sealed after a rollback, by peers that had not heard of it, no longer count as lost. Storm 684 showed it | **A little looser,** and right: the protocol discards those seals by design. The reviewer found that a rollback which reached nobody excused them too, and that was then closed |
 | `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there` | No longer expected to fail | Stricter |
+| `test_a_running_volunteer_stops_the_old_script_...` | It waits until the run is backed before its last `amend`, which found no quorum in 8 plays of 13 | By a third model, as strict about scripts and consent, but it **no longer catches a slow return of the quorum.** One voter has left and another has restarted, and the run is unbacked for some ten seconds, as in [LATE 1503](bugs/late-1503-trainers-wait-after-new-sources.md). Why the test used to pass was not traced |

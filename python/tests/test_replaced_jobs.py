@@ -109,6 +109,8 @@ def test_a_running_volunteer_stops_the_old_script_and_runs_the_new_one_only_afte
     losses = []
     wait_until(lambda: watcher.skip() is None or losses.extend(it.loss for it in watcher.seals() if it.loss) or losses)
     assert set(losses) == {2}
+    # One voter of three has gone and another has restarted, and `amend` needs a quorum.
+    wait_until(lambda: (watcher.skip(), watcher.backed)[1])
     assert "has that job already" in run.amend("--script", tmp_path / "loop.py")
 
 
