@@ -2,6 +2,8 @@
 
 **Narrowed.** An owner that does not finish its sum, does not report its parts, or withholds its sum loses its chunks. A hung step at the only dialable peer still stops the run.
 
+**What a user can do.** Have more dialable peers.
+
 ## How it showed
 
 The review of b89677d found it.

@@ -3,6 +3,8 @@
 **Narrowed.** Voters are replaced if they leave one by one, quit together in good order, or cannot write their votes. Three cases are left, and each
 could be mended only by letting the log fork.
 
+**What a user can do.** Stop the machines together, and not one at a time. Once saving has stopped, run `recover`.
+
 ## How it showed
 
 The review of b89677d found it.

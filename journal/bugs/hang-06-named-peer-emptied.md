@@ -2,6 +2,8 @@
 
 **Narrowed.** A peer that has no charter listens while it searches, and takes the charter from a member who calls. Their calls must get through.
 
+**What a user can do.** Give `--peer`.
+
 ## How it showed
 
 The review of b89677d found it.

@@ -2,6 +2,8 @@
 
 **Narrowed.** Every round now ends, and with a tenth of 800 peers away no epoch takes two medians. With a third of a small swarm away, an epoch can still take minutes.
 
+**What a user can do.** Keep failing links out.
+
 ## How it showed
 
 The review of b89677d found it.

@@ -2,6 +2,8 @@
 
 **Narrowed.** A few trainers among many helpers still give up about one first epoch in a hundred on the smallest data set.
 
+**What a user can do.** Use more rows.
+
 ## How it showed
 
 The review of b89677d found it.

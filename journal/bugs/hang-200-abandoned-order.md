@@ -2,6 +2,8 @@
 
 **Narrowed.** Found by an independent test of the operator's tools.
 
+**What a user can do.** Run `sign --abandon`.
+
 ## How it showed
 
 A `rollback --offline` was signed, and the answer never pasted. From then on `recover` asked for a peer that had the order, and only another order ended that.

@@ -2,6 +2,8 @@
 
 **Narrowed.** Until four invitations have been there at once, any three machines that stay get the votes. From then on it takes three invitations.
 
+**What a user can do.** Invite each machine by a name of its own.
+
 ## How it showed
 
 A tester of the fixes for HANG 4 and HANG 22 found it on real processes. The first peer, a friend and three machines of one volunteer voted. The friend quit, and 30 s later the first peer.

@@ -2,6 +2,8 @@
 
 **Narrowed.** An interrupted command leaves no state behind. A blackout or a long cut among the holders, in the second in which the delivery begins, still can. It came with the fix of [LOST 100](lost-100-late-rollback.md).
 
+**What a user can do.** Finish a rollback, or make room.
+
 ## How it showed
 
 An independent test of the organiser's orders pressed Ctrl-C after the peers had copied a rollback's target. Two of three holders had room for 4.6 states, and saving stopped. With room for 6.6 it took three such rollbacks.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+**What a user can do.** Use larger batches.
+
 ## How it showed
 
 An independent test of the step found it, at 07173f4d and 31daad28. One example in a hundred was hard, and the others had almost no gradient. One trainer closed an epoch a second.

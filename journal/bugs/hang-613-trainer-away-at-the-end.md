@@ -2,6 +2,8 @@
 
 **Open.** Nothing is lost, and `amend --close` lets it go.
 
+**What a user can do.** Have loops call `stay()`, or close the run.
+
 ## How it showed
 
 A review of [the amendments](../amendments.md) found it by reading, and a test among simulated peers shows it. One of five peers sleeps through the end. Three others are loops that leave without `stay()`.

@@ -2,6 +2,8 @@
 
 **Narrowed.** A reported revocation ends every invitation of that name of which the organiser's folder or the peers asked have any trace.
 
+**What a user can do.** Run `revoke` once more.
+
 ## How it showed
 
 The review of b89677d found it.

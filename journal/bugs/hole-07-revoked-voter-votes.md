@@ -2,6 +2,8 @@
 
 **Narrowed.** A revocation ends a vote at every peer that has heard of it, unless the revoked voters are a quorum by themselves and run patched peers.
 
+**What a user can do.** Run `recover` before you invite them again.
+
 ## How it showed
 
 The review of b89677d found it.

@@ -2,6 +2,8 @@
 
 **Narrowed.** No evening gives one volunteer a second place. The handovers after an order do not remember that four invitations have voted together.
 
+**What a user can do.** Give further machines `--no-vote` invitations.
+
 ## How it showed
 
 An independent test of the history found it. Four invitations had met, and two left in good order. All three machines of one volunteer were then seated beside the first peer, and saved by themselves behind a cut.

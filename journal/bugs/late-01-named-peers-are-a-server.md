@@ -3,6 +3,8 @@
 **Narrowed.** An invitation names up to 16 members that answered when it was made. Once all of those are gone, it still leads nowhere,
 unless the run has `rendezvous`. For such runs this is mended by [records in the public DHT](../finding-the-swarm.md), and the rest of this page is about the others.
 
+**What a user can do.** Invite the name again, or give `--peer`.
+
 ## How it showed
 
 The review of b89677d found it.

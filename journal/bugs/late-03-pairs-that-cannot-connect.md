@@ -2,6 +2,8 @@
 
 **Narrowed.** Two peers that cannot connect talk through a third. Where no one peer can reach both, it is as it was.
 
+**What a user can do.** Mend the route, or stop one of the two.
+
 ## How it showed
 
 The review of b89677d found it with the outside check's `one-bad-pair`, `bad-pairs` and `many-bad-pairs`. Peers were at times unbacked or two epochs behind, long after any churn. One pair among eight peers left 19 of 179 epochs.

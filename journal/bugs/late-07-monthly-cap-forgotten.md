@@ -2,6 +2,8 @@
 
 **Narrowed.** The count is overwritten in place, a capped peer that cannot write it leaves, and the clock can come back to a month.
 
+**What a user can do.** Set the clock first.
+
 ## How it showed
 
 The review of b89677d found it.

@@ -2,6 +2,8 @@
 
 **Narrowed.** The host allows for slow deciders and owners. Two fast peers among slow ones still lose some rounds, for another reason.
 
+**What a user can do.** Go by `saved`.
+
 ## How it showed
 
 The review of b89677d found it.

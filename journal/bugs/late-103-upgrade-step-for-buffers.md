@@ -2,6 +2,8 @@
 
 **Narrowed.** The step now says to list the other buffers under `averaged`.
 
+**What a user can do.** List the other buffers under `averaged`.
+
 ## How it showed
 
 An independent test of the organiser's tools found it. In a new run from the export of an older one, `moving_mean` stayed at its first value. Trainers did get a warning.

@@ -2,6 +2,8 @@
 
 **Narrowed.** Such a swarm now says that it waits for a quorum. It can meet and answer while the disks of all its dialable peers hang from their start, but it cannot train.
 
+**What a user can do.** Have more dialable peers, and look at their disks.
+
 ## How it showed
 
 The fuzzer found it.

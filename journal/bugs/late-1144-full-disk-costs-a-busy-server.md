@@ -2,6 +2,8 @@
 
 **Open.** It costs about one epoch in twenty, and no promise.
 
+**What a user can do.** Make room.
+
 ## How it showed
 
 One server on 8 Mbit/s feeds four peers, of which one has a full disk. A test demands 17 seals, and gets them in the order of TCP, on eight seeds of eight. When overtaking became the

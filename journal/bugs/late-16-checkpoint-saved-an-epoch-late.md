@@ -2,6 +2,8 @@
 
 **Narrowed.** A checkpoint is saved though its round lost its host. With no fault, it can still go unsaved for minutes while the update crosses slow links, which the checker counts against promise 5. Nothing saved is lost.
 
+**What a user can do.** Go by `saved`.
+
 ## How it showed
 
 Whoever checked the other fixes found it, in the simulator.

@@ -2,6 +2,8 @@
 
 **Narrowed.** A child's peer speaks, and leaves in good order whichever thread makes it, and when. A signal can still end one abruptly that was made after the child's target had returned.
 
+**What a user can do.** Make the peer in the child's target.
+
 ## How it showed
 
 A tester of the Python client found it at 3e1efd7, on real processes. A peer in a forked child printed nothing if its parent's peer had. One in a `multiprocessing.Process` that returned did not store its state or hand over its vote.

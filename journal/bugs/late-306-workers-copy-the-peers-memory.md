@@ -2,6 +2,8 @@
 
 **Open.** No fix has been tried.
 
+**What a user can do.** Give `persistent_workers=True`.
+
 ## How it showed
 
 An independent test of the clients found it at 31daad28.

@@ -2,6 +2,8 @@
 
 **Narrowed.** A peer now dials its own address every 20 s. It meets whoever has been given that address, and finds its new one.
 
+**What a user can do.** Restart the peer.
+
 ## How it showed
 
 A tester of the links found it at 69f08a4, on real processes in network namespaces. 0c8a5b6 does the same. Two dialable peers got each other's IP address while they ran, and nobody else could be dialled.

@@ -2,6 +2,8 @@
 
 **Open.**
 
+**What a user can do.** Have three dialable peers.
+
 ## How it showed
 
 An independent test of the fixes to rounds found it. Two real trainers, which could both be dialled, closed an epoch in under a second. One was killed, or left on SIGTERM.

@@ -2,6 +2,8 @@
 
 **Open.** **No test reproduces it.** No fix has been tried.
 
+**What a user can do.** Give the look a DataLoader of its own.
+
 ## How it showed
 
 An independent test of the clients saw it once, at aca1f257.

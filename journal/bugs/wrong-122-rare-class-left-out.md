@@ -2,6 +2,8 @@
 
 **Narrowed.** Rare examples count once a few trainers have met some. A run's first few are left out.
 
+**What a user can do.** Raise `outlier_factor`.
+
 ## How it showed
 
 An independent test of the step found it at 31daad28. Fifteen sound trainers fitted a logistic regression in which one row in 1,000 is positive, with default settings.

@@ -2,6 +2,8 @@
 
 **Narrowed.** Gradients that stay zero or tiny beside sound ones are left out, from version 3002 on. The other cases look like sound runs.
 
+**What a user can do.** Watch the loss, and use `rollback`.
+
 ## How it showed
 
 It was known since [the rule on outliers](../faulty-gradients.md) was built. A quick trainer whose gradients were zero filled most of each epoch.

@@ -2,6 +2,8 @@
 
 **Open.** No fix is possible that still keeps faulty machines out.
 
+**What a user can do.** Raise `outlier_factor`.
+
 ## How it showed
 
 It was known since [the rule on outliers](../faulty-gradients.md) was built. A peer whose gradients are always over ten times the others' counts in no epoch, and the warnings name it.
