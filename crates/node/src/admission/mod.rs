@@ -58,6 +58,8 @@ struct State {
     gate: Gate,
     /// How many open connections each pass has admitted. The gate's own list will not do, since it forgets.
     present: HashMap<(PeerKey, VolunteerKey), usize>,
+    /// The keys that were let in with a pass that may vote. They outlast their connections, as their last messages do.
+    with_votes: HashMap<PeerKey, VolunteerKey>,
     /// The keys whose passes are not saved, since they have not behaved as peers. A command such as `export` has one for each call.
     callers: HashSet<PeerKey>,
     unannounced: Vec<Revocation>,
@@ -109,6 +111,11 @@ impl Passes for Admission {
         self.present_with(peer).map(invitation_id)
     }
 
+    fn admitted_with_vote(&self, peer: &PeerKey) -> bool {
+        let state = self.state();
+        state.with_votes.get(peer).is_some_and(|volunteer| state.gate.revocation_of(volunteer).is_none())
+    }
+
     fn knows_revoked(&self, invitation: InvitationId) -> bool {
         self.gate(|gate| gate.revocations().any(|revocation| invitation_id(revocation.volunteer) == invitation))
     }
@@ -135,6 +142,7 @@ impl Admission {
             has_new_passes: true,
             gate,
             present: HashMap::new(),
+            with_votes: HashMap::new(),
             callers: HashSet::new(),
             unannounced: Vec::new(),
             wanted: Wanted::default(),
@@ -200,8 +208,12 @@ impl Admission {
         }
         state.wanted.found(&pass.peer);
         state.has_new_passes |= state.gate.pass_of(&pass.peer) != Some(&pass);
+        state.with_votes.extend(pass.volunteer.may_vote.then_some(bearer));
         state.gate.remember(pass);
-        let State { callers, gate, .. } = &mut *state;
+        let State { callers, gate, present, with_votes, .. } = &mut *state;
+        if with_votes.len() > swarmstep_trust::MAX_ACQUAINTANCES {
+            with_votes.retain(|&peer, &mut volunteer| present.contains_key(&(peer, volunteer)));
+        }
         if callers.len() > 2 * swarmstep_trust::MAX_ACQUAINTANCES {
             callers.retain(|caller| gate.pass_of(caller).is_some());
         }

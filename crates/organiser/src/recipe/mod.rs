@@ -96,6 +96,10 @@ struct File {
     #[serde(default)]
     go_on_alone: bool,
     steward: Option<bool>,
+    // Gains: those who are invited without a vote can do nothing but send gradients. Off because the others must then do
+    // all the summing, and strangers must be given rows. Turn it on to invite people whom you do not know. See
+    // journal/two-tiers.md.
+    open: Option<Spanned<bool>>,
     // Gains: newcomers get in after the peers that their invitations name have gone, and islands that know no address of
     // each other merge. Off unless the organiser agrees, because strangers then see volunteers' addresses. Turn it on
     // for any run across the internet. See journal/finding-the-swarm.md.
@@ -149,6 +153,7 @@ impl Recipe {
             .map(|name| fingerprint::read(&folder.join(name.get_ref()), rows).map_err(|flaw| Mistake::at(name, flaw)));
         let fingerprint = fingerprint.transpose()?;
         let local_steps = local_steps::resolve(&file)?;
+        let open = file.open.as_ref().is_some_and(|open| *open.get_ref());
         let staleness = match checked(file.staleness.as_ref(), "staleness", "0 or 1", |&epochs| epochs <= 1)? {
             None if local_steps.is_none() => None,
             None | Some(0) => Some(Staleness::Zero),
@@ -261,6 +266,7 @@ impl Recipe {
                 listed_buffers,
                 batch_size,
                 loss_tolerance,
+                open,
                 amended: None,
             },
         };

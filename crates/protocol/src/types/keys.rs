@@ -55,6 +55,12 @@ pub trait Passes: Send + Sync {
         None
     }
 
+    /// Whether a connected peer was let in with a pass that may vote. Only a run that [takes strangers](crate::Clauses::open)
+    /// asks, and there it is what makes a peer trusted.
+    fn admitted_with_vote(&self, _peer: &PeerKey) -> bool {
+        false
+    }
+
     /// Whether this peer has heard that the organiser has revoked an invitation.
     fn knows_revoked(&self, _invitation: InvitationId) -> bool {
         false
@@ -75,5 +81,9 @@ impl Passes for FakePasses {
 
     fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
         Some(InvitationId(Hash(peer.0).prefix()))
+    }
+
+    fn admitted_with_vote(&self, _: &PeerKey) -> bool {
+        true
     }
 }

@@ -37,6 +37,8 @@ pub struct Clauses {
     pub batch_size: Option<u64>,
     /// By what share a loss may fail the Python package's checks, if not by the usual one.
     pub loss_tolerance: Option<f64>,
+    /// Whether it takes strangers: volunteers who may not vote, and whose word counts for nothing but their own gradients.
+    pub open: bool,
     /// Set only in a charter that a seal has amended, and never stored.
     pub amended: Option<Amended>,
 }
@@ -57,6 +59,7 @@ enum Clause {
     ListedBuffer(String),
     BatchSize(u64),
     LossTolerance(f64),
+    Open,
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -100,6 +103,7 @@ impl From<Clauses> for Stored {
             listed_buffers,
             batch_size,
             loss_tolerance,
+            open,
             amended: _,
         } = clauses;
         let mut list = Vec::new();
@@ -116,6 +120,7 @@ impl From<Clauses> for Stored {
         list.extend(listed_buffers.into_iter().map(Clause::ListedBuffer));
         list.extend(batch_size.map(Clause::BatchSize));
         list.extend(loss_tolerance.map(Clause::LossTolerance));
+        list.extend(open.then_some(Clause::Open));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -147,6 +152,7 @@ impl From<Stored> for Clauses {
                 Clause::ListedBuffer(name) => clauses.listed_buffers.push(name),
                 Clause::BatchSize(rows) => clauses.batch_size = Some(rows),
                 Clause::LossTolerance(share) => clauses.loss_tolerance = Some(share),
+                Clause::Open => clauses.open = true,
             }
         }
         clauses

@@ -107,6 +107,11 @@ impl Charter {
         Hash::of_value("charter", self.original())
     }
 
+    /// Whether the run [takes strangers](Clauses::open).
+    pub fn is_open(&self) -> bool {
+        self.clauses.open
+    }
+
     /// The oldest format of a folder that can hold this charter.
     pub fn folder_format(&self) -> u32 {
         if self.clauses.version >= 3003 {
