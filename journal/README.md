@@ -44,6 +44,9 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
 | [real-machines](real-machines.md) | the faults that only a hundred machines showed |
 | [earlier-measurements](earlier-measurements.md) | every run behind the guides' figures, and the older ones, with their commits |
+| [figures-of-0.1](figures-of-0.1.md) | the guides' fuller tables and plots, from before the manual was halved |
+| [verdicts-by-commit](verdicts-by-commit.md) | which promise held or broke in the checks from outside, at each commit |
+| [the-manual](the-manual.md) | what was cut from the guides, and where it went |
 | [against-hivemind](against-hivemind.md) | how both systems are measured alike, and what was tried to give hivemind its best |
 
 ## The network

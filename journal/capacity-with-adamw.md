@@ -3,7 +3,7 @@
 This was the capacity plan before [owners ran the optimizer](owners-optimizer.md). A run with AdamW still works this way.
 
 What it takes to train 400M parameters with AdamW at staleness 1, with 32,768 samples an epoch and 800 volunteers online on the links of
-[open-lexicon](../scenarios/open-lexicon.toml). `init` gives such a run [the codec](../docs/organiser.md#which-codec) `rot2-4`: a contribution is 103 MB, an update 203 MB, and the state 4.8 GB.
+[open-lexicon](../scenarios/open-lexicon.toml). `init` gives such a run [the codec](../docs/settings.md#which-codec) `rot2-4`: a contribution is 103 MB, an update 203 MB, and the state 4.8 GB.
 
 **No swarm of this size has trained this model,** and every figure but the first is from earlier code than this release. Each is one run, and is marked:
 

@@ -64,7 +64,7 @@ Seed 2 is the one that we tuned on. Against the simulator the two unstarred runs
 of a link, and the emulator and the simulator still leave them out. Cable's upload takes about 13 s against 11.7 s, and
 the update reaches cable behind a NAT 1.5 s later.
 
-[Repeated on a quiet machine](../docs/hivemind.md#emulated-links-and-the-kernels), the difference was 4 to 6% at staleness 1 and 5 to 9% at 0.
+[Repeated on a quiet machine](figures-of-0.1.md#emulated-links-and-the-kernels), the difference was 4 to 6% at staleness 1 and 5 to 9% at 0.
 
 ## Lines that lose packets
 

@@ -11,7 +11,7 @@ from .ledger import Values
 from .record import Event
 
 VARIANCES = [0.13, 0.57, 0.86, 1.52, 2.72, 4.85, 7, 8.6, 12]
-"""What each format adds, by docs/organiser.md."""
+"""What each format adds, by docs/settings.md."""
 TRELLIS_VARIANCES = [0.03, 0.1, 0.24, 0.44, 0.72, 1.3, 2.3, 3.2, 4.4, 6.5]
 SENT_AT_ONCE = 1 / (1 + 2.72)
 """The share of a step that its code, `1of16`, sends in its own epoch. The rest is carried."""

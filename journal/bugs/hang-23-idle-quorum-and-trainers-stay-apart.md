@@ -42,7 +42,7 @@ From outside, `idle-quorum` is the tester's run, and is among `after-fixes`.
 
 ## Cost
 
-**The trainers' epochs since the cut are given up**, though the quorum closed none. None of them was backed, and [that was always the rule](../../docs/history.md#what-this-cannot-do). To keep them the voters
+**The trainers' epochs since the cut are given up**, though the quorum closed none. None of them was backed, and [that was always the rule](../../docs/limits.md#limits-of-any-system). To keep them the voters
 would have to take a state on the word of peers with no vote, which is [HOLE 3](hole-03-one-member-replaces-the-weights.md). Three helpers still follow after a cut of eight epochs or fewer.
 
 There is one more skip after such a cut. A quorum that has stayed on one state for 24 s without an anchor no longer gives longer branches 30 s to turn up. No message or format has changed.

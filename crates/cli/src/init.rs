@@ -19,7 +19,7 @@ const EXAMPLE_PORT: &str = "4001";
 
 #[derive(Args)]
 pub struct Command {
-    /// The TOML file that describes the run (see docs/organiser.md)
+    /// The TOML file that describes the run (see docs/settings.md)
     file: PathBuf,
     /// Where to put the organiser's key, the charter and the first peer's folder
     #[arg(long, value_name = "DIR")]

@@ -39,7 +39,7 @@ impl Meter {
             Tidings::Conflict(name) => self.bar.suspend(|| {
                 eprintln!(
                     "Warning: {} peer has anchors that conflict with those used here. Both are genuine, so the \
-                     run has two histories: see \"Recover\" in docs/organiser.md.",
+                     run has two histories: see \"Recover\" in docs/recovery.md.",
                     whose(name)
                 );
             }),
