@@ -8,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
 
 import pytest
-from swarmstep.jobs import cache, shard, sources
+from swarmstep.jobs import cache, shuffling, sources
 from swarmstep.jobs.cache import Shards
 from test_data_sets import POINTER
 from test_shards import make
@@ -79,7 +79,7 @@ def test_a_packed_answer_is_unpacked_and_a_cut_one_is_not_called_damaged(tmp_pat
 
 
 def test_nested_shards_are_fetched_and_their_cache_is_a_source_too(tmp_path, server, monkeypatch):
-    monkeypatch.setattr(shard, "_MOST_SHARDS_IN_A_FOLDER", 5)
+    monkeypatch.setattr(shuffling, "_MOST_SHARDS_IN_A_FOLDER", 5)
     index = make(tmp_path)
     rows = Shards(index, [server.url], tmp_path / "cache", 10_000).rows(range(index.rows))
     assert server.asked[0].endswith(f"/{index.hashes[0][:2]}/{index.hashes[0]}.tokens")

@@ -4,6 +4,7 @@ import glob
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from itertools import takewhile
 from pathlib import Path
 
@@ -29,7 +30,15 @@ _MOST_NAMES = 3
 _MOST_KINDS = 20
 
 
-def files(paths: Iterable[Path], split: str | None, try_reading: Callable[[Path], object]) -> list[Path]:
+@dataclass(frozen=True)
+class Matches:
+    """The files and folders that a pattern stands for, below a data set's own folder."""
+
+    folder: Path
+    paths: list[Path]
+
+
+def files(paths: Iterable[Path | Matches], split: str | None, try_reading: Callable[[Path], object]) -> list[Path]:
     """These files, and those in these folders or of these patterns that have text, each once.
 
     With no `split`, validation and test files are read only if they are named, or if there is nothing else.
@@ -45,6 +54,16 @@ def files(paths: Iterable[Path], split: str | None, try_reading: Callable[[Path]
     return found
 
 
+def _matches(pattern: Path) -> Matches:
+    """Windows' shells leave these to the program."""
+    if not (paths := sorted(map(Path, glob.glob(str(pattern), recursive=True)))):
+        is_a_name = re.fullmatch(r"[\w-]+/[\w.-]+", pattern.as_posix()) and not pattern.parent.exists()
+        hint = f". For a data set on the hub, write hf://datasets/{pattern.as_posix()}" if is_a_name else ""
+        raise JobError(f"there is no {pattern}{hint}")
+    folder = Path(*takewhile(lambda part: not _WILDCARD.search(part), pattern.parts[:-1]))
+    return Matches(folder, [it for it in paths if "**" not in pattern.parts or not it.is_dir()])
+
+
 def _some(paths: list[Path]) -> str:
     more = f" and {len(paths) - _MOST_NAMES:,} more" if len(paths) > _MOST_NAMES else ""
     return ", ".join(map(str, paths[:_MOST_NAMES])) + more
@@ -57,9 +76,11 @@ class _Search:
         # Each file, with the folder that it was found from.
         self._found: dict[Path, Path] = {}
 
-    def take(self, path: Path) -> None:
-        if not path.exists():
-            self._take_pattern(path.expanduser())
+    def take(self, path: Path | Matches) -> None:
+        if isinstance(path, Matches):
+            self._take_matches(path)
+        elif not path.exists():
+            self._take_matches(_matches(path.expanduser()))
         elif path.is_dir():
             self._take_folder(path)
         elif self._is_new(path):
@@ -88,17 +109,12 @@ class _Search:
             say(f"Note: the shards have {_some(held)}, which seems to be meant for validation or testing.")
         return taken
 
-    def _take_pattern(self, pattern: Path) -> None:
-        """Windows' shells leave these to the program."""
-        if not (matches := sorted(map(Path, glob.glob(str(pattern), recursive=True)))):
-            raise JobError(f"there is no {pattern}")
-        folder = Path(*takewhile(lambda part: not _WILDCARD.search(part), pattern.parts[:-1]))
-        for path in matches:
-            if not path.is_dir():
-                if self._is_new(path):
-                    self._found[path] = folder
-            elif "**" not in pattern.parts:
-                self._take_folder(path, folder)
+    def _take_matches(self, matches: Matches) -> None:
+        for path in matches.paths:
+            if path.is_dir():
+                self._take_folder(path, matches.folder)
+            elif self._is_new(path):
+                self._found[path] = matches.folder
 
     def _take_folder(self, folder: Path, root: Path | None = None) -> None:
         if not self._is_new(folder):

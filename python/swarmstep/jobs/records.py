@@ -3,13 +3,14 @@
 import csv
 import json
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
 from typing import Any
 
 from ..errors import JobError
-from . import extras
+from . import extras, unpacking
 from .terminal import first_line, say
 
 JSON_LINES, JSON, CSV, BINARY = (".jsonl", ".ndjson"), (".json",), (".csv", ".tsv"), (".parquet", ".arrow")
@@ -20,25 +21,67 @@ _ROWS_AT_ONCE = 256
 _READ_AHEAD_BYTES = 1 << 20
 _LONGEST_FIELD = 2**31 - 1
 _MOST_COLUMNS_NAMED = 12
+_MOST_BAD = 0.1
+"""A file with a larger share of bad lines is wrong as a whole: in its column or its encoding, say."""
+_FEWEST_JUDGED = 1000
+_MOST_BAD_NAMED = 10
 
 Values = Iterator[tuple[Any, str]]
-"""Each value in the column, with its place for messages."""
+"""Each value in the column, with its place for messages. A bad line's is a `JobError`."""
 
 
-def documents(values: Values, path: Path, column: str) -> Iterator[str]:
-    nulls = 0
+class _CutShort(JobError):
+    """A last line that breaks off. Nobody can tell how much the file lacks."""
+
+
+@dataclass
+class BadLines:
+    """How many have been left out, and whether any share of a file may be."""
+
+    count: int = 0
+    are_unlimited: bool = False
+
+
+def documents(values: Values, path: Path, column: str, all_bad: BadLines) -> Iterator[str]:
+    seen, nulls, bad, named = 0, 0, 0, list[JobError]()
+
+    def judge() -> None:
+        if bad > _MOST_BAD * seen and (bad == seen or not all_bad.are_unlimited):
+            more = f". That makes {bad:,} bad lines of {seen:,}, which --skip-bad-lines leaves out" * (bad < seen)
+            raise JobError(f"{named[0]}{more}")
+
     for value, place in values:
-        if value is None:
+        seen += 1
+        if isinstance(value, str):
+            if has_half_a_letter(value):
+                say(f"Note: {place} has half of a surrogate pair, which becomes a question mark.")
+                value = HALF_A_LETTER.sub("?", value)
+            yield value.replace("\r\n", "\n").replace("\r", "\n")
+        elif value is None:
             nulls += 1
-            continue
-        if not isinstance(value, str):
-            raise JobError(f'{place}: "{column}" is no text, but {value!r:.40}: name another --column')
-        text, halves = HALF_A_LETTER.subn("?", value)
-        if halves:
-            say(f"Note: {place} has half of a surrogate pair, which becomes a question mark.")
-        yield text.replace("\r\n", "\n").replace("\r", "\n")
+        elif isinstance(value, _CutShort) and not all_bad.are_unlimited:
+            raise value
+        else:
+            if not isinstance(value, JobError):
+                value = JobError(f'{place}: "{column}" is no text, but {value!r:.40}: name another --column')
+            bad, all_bad.count, named = bad + 1, all_bad.count + 1, [*named, value][:_MOST_BAD_NAMED]
+            if seen >= _FEWEST_JUDGED and not all_bad.are_unlimited:
+                judge()
+    judge()
+    for problem in named:
+        say(f"Left out: {problem}.")
+    if bad > len(named):
+        say(f"Left out: {bad - len(named):,} more bad lines of {path}.")
     if nulls:
         say(f'Note: "{column}" has no value in {nulls:,} rows of {path}, which are left out.')
+
+
+def has_half_a_letter(text: str) -> bool:
+    """That is also what a byte becomes that is not of its file's encoding."""
+    try:
+        return not text.isascii() and not text.encode()
+    except UnicodeError:
+        return True
 
 
 def is_binary(path: Path) -> bool:
@@ -70,23 +113,32 @@ def of_binary(path: Path, column: str) -> Values:
         raise JobError(f"cannot read {path}, which may be damaged or cut short: {first_line(error)}") from error
 
 
-def of_json(lines: Iterator[str], path: Path, column: str) -> Values:
-    """Either a record in each line, or all of them in one array."""
+def of_json(lines: Iterator[str], path: Path, column: str, check: Callable[[str, str], object]) -> Values:
+    """Either a record in each line, or all of them in one array. `check` raises for a line that is no text."""
     numbered = ((number, line.lstrip("\ufeff")) for number, line in enumerate(lines, 1))
-    is_first = True
+    is_first, may_spread = True, unpacking.suffix(path) in JSON
     for number, line in numbered:
-        if not line.strip():
+        if not line or line.isspace():
             continue
+        place = f"{path}, line {number}"
         try:
-            records, place = json.loads(line), f"{path}, line {number}"
-        except ValueError as error:
+            check(line, place)
+            records = json.loads(line)
+        except JobError as problem:
+            records = problem
+        except (RecursionError, ValueError) as error:
             # Only a first line may begin something that is spread over several.
-            if not is_first or not re.match(r"\s*(\[|\{\s*$)", line):
-                raise _no_json(path, number, error) from None
-            try:
-                records, place = json.loads("".join([line, *(more for _, more in numbered)])), str(path)
-            except json.JSONDecodeError as error:
-                raise _no_json(path, number + error.lineno - 1, error) from None
+            if is_first and re.match(r"\s*(\[|\{\s*$)" if may_spread else r"\s*(\[\s*(\{|$)|\{\s*$)", line):
+                whole, place = "".join([line, *(more for _, more in numbered)]), str(path)
+                check(whole, place)
+                try:
+                    records = json.loads(whole)
+                except json.JSONDecodeError as error:
+                    raise _no_json(path, number + error.lineno - 1, error) from None
+            elif line.endswith("\n"):
+                records = _no_json(path, number, error)
+            else:
+                records = _CutShort(_no_json(path, number, error))
         is_first = False
         if isinstance(records, list):
             yield from (_field(it, f"{place}, record {at}", column) for at, it in enumerate(records, 1))
@@ -128,9 +180,12 @@ def of_csv(lines: Iterator[str], path: Path, column: str, quotes_are_text: bool)
         for number, row in enumerate(rows, 2):
             if not any(map(str.strip, row)) or row == columns:
                 continue
+            place = f"{path}, row {number}"
             if len(row) <= at or any(row[len(columns) :]):
-                raise csv.Error(f"row {number} has {len(row)} fields, and the header {len(columns)}")
-            yield row[at] or None, f"{path}, row {number}"
+                counts = f"{len(row)} fields, and the header {len(columns)}"
+                yield JobError(f"{place} has {counts}. Put its text in double quotes"), place
+            else:
+                yield row[at] or None, place
     except csv.Error as error:
         raise JobError(f"{path}, line {rows.line_num + 1}: {error}. Put its text in double quotes") from error
 
@@ -142,11 +197,11 @@ def _place_among(columns: list[str], column: str) -> int | None:
 
 
 def _field(record: Any, place: str, column: str) -> tuple[Any, str]:
-    if not isinstance(record, dict):
-        raise JobError(f'{place}: each record must be like {{"{column}": "..."}}')
-    if column not in record:
-        raise _no_column(place, column, record)
-    return record[column], place
+    if isinstance(record, dict):
+        return record[column] if column in record else _no_column(place, column, record), place
+    if isinstance(record, JobError):
+        return record, place
+    return JobError(f'{place}: each record must be like {{"{column}": "..."}}'), place
 
 
 def _no_column(place: str, column: str, others: Iterable[str]) -> JobError:
@@ -154,7 +209,7 @@ def _no_column(place: str, column: str, others: Iterable[str]) -> JobError:
     return JobError(f'{place} has no "{column}", but {named or "nothing"}: name the one with the text by --column')
 
 
-def _no_json(path: Path, line: int, error: ValueError) -> JobError:
+def _no_json(path: Path, line: int, error: Exception) -> JobError:
     return JobError(
         f"{path}, line {line} is no JSON ({getattr(error, 'msg', error)}): mend it, or fetch the file again"
     )

@@ -2,74 +2,70 @@
 
 import argparse
 import codecs
-import functools
-import hashlib
+import glob
 import json
-import tempfile
-from collections.abc import Callable, Iterator
-from dataclasses import asdict
-from itertools import islice
+import re
+import shutil
+import sqlite3
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import asdict, replace
 from pathlib import Path
-from typing import IO
 
-import numpy as np
-from numpy.typing import NDArray
-
+from .. import _core
 from ..errors import JobError
-from . import corpus, options, splits, synced, texts, tokenizing
-from .description import INDEX_FILE, Index, shard_path, token_bytes
+from . import corpus, inputs, options, parts, splits, synced, texts, token_file, tokenizing, workers
+from .description import INDEX_FILE, Index
+from .parts import PART_FILE, Part
+from .records import BadLines
+from .shuffling import Shuffle
 from .terminal import say, size
-from .tokenizing import Tokenizer
+from .token_file import TOKENS_FILE, Log
 
-_PIECES_AT_ONCE = 64
-_MOST_SHARDS_IN_A_FOLDER = 9_900
-"""The model hub takes 10,000 files in one, and a data set has a few of its own."""
+_UNFINISHED = ".unfinished"
+_USUAL_LENGTH, _USUAL_SHARD_BYTES = 512, 2_000_000
+_OF_THE_TEXT = "tokenizer", "part", "subset", "split", "encoding", "skip_bad_lines", "column"
 
-_Pieces = Iterator[tuple[str, bool]]
+
+def _parser() -> argparse.ArgumentParser:
+    about = "Turn text into the token shards of a run's job. After an interruption, the same command goes on."
+    parser = argparse.ArgumentParser("swarmstep shard", description=about)
+    add = parser.add_argument
+    add("text", nargs="+", help="files of text, JSON, CSV or Parquet; folders; patterns; or hf://datasets/OWNER/NAME")
+    add("--tokenizer", help="a transformers model's name or folder, or the word bytes")
+    add("--out", required=True, type=Path, metavar="DIR", help="a new folder for the shards")
+    add("--column", metavar="NAME", help="which field of each record has the text [default: text]")
+    add("--subset", metavar="NAME", help="which subset (config) of a data set on the hub [default: its own default]")
+    add("--split", choices=[*splits.NAMES, corpus.ALL_SPLITS], help="which files of a data set [default: train]")
+    add("--length", type=options.count, metavar="TOKENS", help=f"of each row [default: {_USUAL_LENGTH}]")
+    add("--shard-size", type=options.room, metavar="SIZE", help="[default: 2MB]")
+    add("--encoding", type=_encoding, help="of files that are not UTF-8 and have no byte order mark, such as cp1252")
+    add("--skip-bad-lines", action="store_true", help="even over a tenth of a file, or a last that breaks off")
+    add("--jobs", type=options.count, default=workers.cores(), metavar="COUNT", help="[default: one for each core]")
+    add = parser.add_argument_group("on several machines").add_argument
+    add("--part", type=_part, metavar="I/N", help="tokenize only the I-th of N parts of the files, such as 2/4")
+    add("--merge", action="store_true", help="make the shards from all parts' folders, named in place of the text")
+    return parser
 
 
 def main(words: list[str]) -> None:
-    parser = argparse.ArgumentParser("swarmstep shard", description="Turn text into the token shards of a run's job.")
-    add = parser.add_argument
-    add("text", nargs="+", type=Path, help="files of text, JSON, CSV or Parquet; folders of them; or patterns")
-    add("--tokenizer", required=True, help="a transformers model's name or folder, or the word bytes")
-    add("--out", required=True, type=Path, metavar="DIR", help="a new folder for the shards")
-    add("--column", default="text", metavar="NAME", help="which field of each record has the text [default: text]")
-    add("--split", choices=[*splits.NAMES, corpus.ALL_SPLITS], help="which files of a data set [default: train]")
-    add("--length", type=options.count, default=512, metavar="TOKENS", help="of each row [default: 512]")
-    add("--shard-size", type=options.room, default="2MB", metavar="SIZE", help="[default: 2MB]")
-    add("--encoding", type=_encoding, help="of files that are not UTF-8 and have no byte order mark, such as cp1252")
+    parser = _parser()
     given = parser.parse_args(words)
-    if given.length < 2:
+    if given.length == 1:
         parser.error("a row needs at least two tokens")
-    if given.out.exists() and any(given.out.iterdir()):
-        raise JobError(f"{given.out} is not empty, and a run may need what is in it: give --out a new folder")
+    if given.merge and (extra := next((it for it in _OF_THE_TEXT if vars(given)[it]), None)):
+        parser.error(f"--{extra.replace('_', '-')} is for the parts, and not for --merge")
+    if not given.merge and not given.tokenizer:
+        parser.error("the following arguments are required: --tokenizer")
 
-    pieces_of = functools.partial(texts.pieces, encoding=given.encoding, column=given.column)
-    files = corpus.files(given.text, given.split, lambda file: next(pieces_of(file), None))
-    tokenizer = tokenizing.named(given.tokenizer)
-    synced.make_folder(given.out)
-    with tempfile.TemporaryFile(dir=given.out) as scratch:
-        tokens, largest = _tokenize(_read(files, pieces_of), tokenizer, scratch)
-        tokenizer.finish()
-        if tokens < given.length:
-            raise JobError(f"the text has {tokens} tokens, which is less than one row of {given.length}")
-        rows = np.memmap(scratch, np.uint32, "r", shape=(tokens // given.length, given.length))
-        per_shard = max(1, given.shard_size // (given.length * token_bytes(largest)))
-        is_nested = len(rows) > per_shard * _MOST_SHARDS_IN_A_FOLDER
-        hashes = list(_write_shards(rows, per_shard, token_bytes(largest), given.out, is_nested))
-        index = Index(
-            *(given.tokenizer, largest, given.length, len(rows), per_shard, hashes),
-            vocabulary=tokenizer.vocabulary(largest),
-            tokenizer_hash=tokenizer.hash(),
-            start=list(tokenizer.start),
-            is_nested=is_nested,
-        )
-    # Last, so that a folder with an index is whole.
-    synced.write(given.out / INDEX_FILE, json.dumps(asdict(index), indent=1).encode() + b"\n")
-    total = size(index.rows * index.row_bytes)
-    say(f"Wrote {index.rows:,} rows of {given.length} tokens to {given.out}: {len(hashes):,} shards, {total} in all.")
-    say("Name the folder as `shards` under [job], copy it to a web server, and give its URL there in `sources`.")
+    with _unfinished(given.out) as (scratch, log):
+        if given.merge:
+            folders = [Path(it) for word in given.text for it in _expanded(word)]
+            _write_shards(parts.read(folders), given, scratch)
+        elif given.part:
+            _write_part(_tokenize(given, scratch, log), given.out, scratch)
+        else:
+            _write_shards([(scratch / TOKENS_FILE, _tokenize(given, scratch, log))], given, scratch)
 
 
 def _encoding(name: str) -> str:
@@ -81,41 +77,100 @@ def _encoding(name: str) -> str:
         raise argparse.ArgumentTypeError(str(error)) from None
 
 
-def _read(files: list[Path], pieces_of: Callable[[Path], _Pieces]) -> _Pieces:
-    """The pieces of all files. Says how much that was, and which files are copies."""
-    letters, documents, first_with = 0, 0, dict[bytes, Path]()
-    for file in files:
-        digest, letters_before = hashlib.sha256(), letters
-        for text, ends in pieces_of(file):
-            digest.update(text.encode())
-            letters, documents = letters + len(text), documents + ends
-            yield text, ends
-        if letters == letters_before:
-            say(f"Note: {file} has no text.")
-        elif (first := first_with.setdefault(digest.digest(), file)) != file:
-            say(f"Note: {file} has the same text as {first}, so the shards have it twice.")
-    say(f"Read {letters:,} letters in {documents:,} documents, from {len(files):,} files.")
+def _part(text: str) -> tuple[int, int]:
+    if not (numbers := re.fullmatch(r"(\d+)/(\d+)", text)) or not 1 <= int(numbers[1]) <= int(numbers[2]):
+        raise argparse.ArgumentTypeError("write it like 2/4, and count from 1")
+    return int(numbers[1]), int(numbers[2])
 
 
-def _tokenize(pieces: _Pieces, tokenizer: Tokenizer, out: IO[bytes]) -> tuple[int, int]:
-    """Writes the tokens, and gives their number and the largest."""
-    count = largest = 0
-    while some := list(islice(pieces, _PIECES_AT_ONCE)):
-        for ids, (_, ends) in zip(tokenizer.encode([text for text, _ in some]), some, strict=True):
-            tokens = np.array(tokenizer.framed(ids, ends), np.uint32)
-            out.write(tokens.tobytes())
-            count, largest = count + len(tokens), int(tokens.max(initial=largest))
-    out.flush()
-    return count, largest
+def _expanded(word: str) -> list[str]:
+    return [word] if Path(word).exists() else sorted(glob.glob(word)) or [word]
 
 
-def _write_shards(rows: NDArray[np.uint32], per_shard: int, width: int, folder: Path, is_nested: bool) -> Iterator[str]:
-    """Peers read neighbouring rows, so the shuffle is made here, once and over all of them."""
-    order = np.random.default_rng(0).permutation(len(rows))
-    for start in range(0, len(rows), per_shard):
-        data = rows[order[start : start + per_shard]].astype(f"<u{width}").tobytes()
-        digest = hashlib.sha256(data).hexdigest()
-        path = folder / shard_path(digest, is_nested)
-        synced.make_folder(path.parent)
-        synced.write(path, data)
-        yield digest
+@contextmanager
+def _unfinished(out: Path) -> Iterator[tuple[Path, Log]]:
+    """A folder for the work, which stays until that has succeeded."""
+    scratch = out / _UNFINISHED
+    if (out / INDEX_FILE).exists() or (out / PART_FILE).exists():
+        # A try that was killed just as it had finished has left this.
+        shutil.rmtree(scratch, ignore_errors=True)
+    if out.exists() and any(out.iterdir()) and not scratch.is_dir():
+        raise JobError(f"{out} is not empty, and a run may need what is in it: give --out a new folder")
+    synced.make_folder(scratch)
+    log, is_kept = Log(scratch), False
+    try:
+        yield scratch, log
+    except sqlite3.Error as error:
+        is_kept = True
+        raise JobError(f"cannot write to {scratch} ({error}): mend that, and run this again to go on") from error
+    except BaseException:
+        # That may also be shards, or downloads.
+        is_kept = log.has_work() or any(it != scratch for it in out.iterdir()) or any(scratch.glob("*/*"))
+        if log.has_work():
+            say(f"The work so far is kept in {scratch}, and the same command goes on from there.")
+        raise
+    finally:
+        log.close()
+        if not is_kept:
+            shutil.rmtree(scratch)
+
+
+def _tokenize(given: argparse.Namespace, scratch: Path, log: Log) -> Part:
+    column, (number, count) = given.column or "text", given.part or (1, 1)
+
+    def read(file: Path, bad: BadLines) -> Iterator[tokenizing.Piece]:
+        bad.are_unlimited = given.skip_bad_lines
+        return texts.pieces(file, given.encoding, column, bad)
+
+    files = inputs.find(given.text, given.subset, given.split, lambda it: next(read(it, BadLines()), None), scratch)
+    if count > len(files):
+        raise JobError(f"a part is made of whole files, and there are only {len(files)}: make fewer parts")
+    tokenizer = tokenizing.named(given.tokenizer)
+    settings = {"tokenizer": tokenizer.hash(), "framing": tokenizer.framing(), "--column": column}
+    settings |= {"--encoding": given.encoding}
+    own = inputs.part(files, number, count)
+    tally, width = token_file.write(own, read, tokenizer, settings, given.jobs, scratch, log)
+    common = {"number of parts": count, "files": inputs.listing(files), **settings, "width of a token": width}
+    common |= {"--length": given.length, "--shard-size": given.shard_size}
+    return Part(number, tally.tokens, tally.largest, given.tokenizer, tokenizer.vocabulary(tally.largest), "", common)
+
+
+def _write_part(part: Part, out: Path, scratch: Path) -> None:
+    part = replace(part, sha256=parts.digest(scratch / TOKENS_FILE))
+    (scratch / TOKENS_FILE).replace(out / TOKENS_FILE)
+    _finish(out / PART_FILE, part.as_json(), scratch)
+    say(f"Wrote part {part.number} of {part.common['number of parts']} to {out}: {part.tokens:,} tokens.")
+    say("Copy all parts' folders to one machine, and give them to `swarmstep shard --merge`.")
+
+
+def _write_shards(found: list[tuple[Path, Part]], given: argparse.Namespace, scratch: Path) -> None:
+    # Only this one's vocabulary covers all the tokens.
+    top = max((part for _, part in found), key=lambda it: it.largest_token)
+    length = given.length or top.common["--length"] or _USUAL_LENGTH
+    shard_bytes = given.shard_size or top.common["--shard-size"] or _USUAL_SHARD_BYTES
+    files = [(file, part.tokens) for file, part in found]
+    shuffle = Shuffle(files, top.common["width of a token"], top.largest_token, length, shard_bytes, given.out)
+    if not shuffle.rows:
+        raise JobError(f"the text has {sum(it for _, it in files)} tokens, which is less than one row of {length}")
+    hashes = list(shuffle.write(given.jobs, scratch))
+    index = Index(
+        *(found[0][1].tokenizer, top.largest_token, length, shuffle.rows, shuffle.rows_per_shard, hashes),
+        vocabulary=top.vocabulary,
+        tokenizer_hash=top.common["tokenizer"],
+        start=top.common["framing"][0],
+        is_nested=shuffle.is_nested,
+    )
+    # An earlier try may have had other options.
+    for stray in set(given.out.glob("**/*.tokens")) - {given.out / index.path(it) for it in range(len(hashes))}:
+        stray.unlink()
+    _finish(given.out / INDEX_FILE, json.dumps(asdict(index), indent=1).encode() + b"\n", scratch)
+    total = size(index.rows * index.row_bytes)
+    say(f"Wrote {index.rows:,} rows of {length} tokens to {given.out}: {len(hashes):,} shards, {total} in all.")
+    say("Name the folder as `shards` under [job], copy it to a web server, and give its URL there in `sources`.")
+
+
+def _finish(path: Path, data: bytes, scratch: Path) -> None:
+    """This file comes last, and all at once, so that a folder which has it is whole."""
+    synced.write(scratch / path.name, data)
+    (scratch / path.name).replace(path)
+    _core.sync_name(path)

@@ -2,7 +2,9 @@
 
 import re
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from . import extras, records, unpacking
 
@@ -58,18 +60,46 @@ def _mark(parts: list[list[str]]) -> tuple[str, str] | None:
 
 
 def _on_card(folder: Path) -> dict[Path, str]:
+    marks = ((_mark([_words(split)]), it) for subset in subsets(folder) for split, it in subset.patterns)
+    return {file: marked[0] for marked, pattern in marks if marked for file in matching(folder, pattern)}
+
+
+def matching(folder: Path, pattern: str) -> list[Path]:
+    """The files that a pattern of the hub's stands for."""
+    # There `**` may be a part of a name, and at the end it stands for files.
+    pattern = re.sub(r"(^|/)\*\*(?!/)", r"\1**/*", re.sub(r"(?<=[^/*])\*\*", "*", pattern))
+    with suppress(NotImplementedError, ValueError):
+        return sorted(it for it in folder.glob(pattern) if it.is_file() and ".." not in it.relative_to(folder).parts)
+    return []
+
+
+@dataclass(frozen=True)
+class Subset:
+    """What the hub also calls a config."""
+
+    name: str
+    is_default: bool
+    patterns: list[tuple[str, str]]
+    """Each after the name of its split, which may be empty."""
+
+
+def subsets(folder: Path) -> list[Subset]:
     """What the header of the data set's README.md says under `configs`. A card that is not understood says nothing."""
     text = card.read_text("utf-8-sig", "replace") if (card := folder / "README.md").is_file() else ""
-    if not text.startswith("---") or "data_files" not in text:
-        return {}
+    if not text.startswith("---") or "configs" not in text:
+        return []
     extras.require("yaml")
     import yaml  # type: ignore[import-untyped,unused-ignore]
 
-    splits: dict[Path, str] = {}
-    with suppress(yaml.YAMLError, AttributeError, KeyError, NotImplementedError, TypeError, ValueError):
+    found = []
+    with suppress(yaml.YAMLError, AttributeError, KeyError, TypeError, ValueError):
         for config in next(yaml.safe_load_all(text))["configs"]:
-            for entry in config.get("data_files") or []:
-                if isinstance(entry, dict) and (marked := _mark([_words(entry["split"])])):
-                    patterns = [entry["path"]] if isinstance(entry["path"], str) else entry["path"]
-                    splits |= {file: marked[0] for pattern in patterns for file in folder.glob(pattern)}
-    return splits
+            name, within = str(config.get("config_name", "default")), f"{config.get('data_dir') or '.'}/"
+            entries = [it if isinstance(it, dict) else {"path": it} for it in _listed(config.get("data_files") or "**")]
+            patterns = [(str(it.get("split", "")), within + path) for it in entries for path in _listed(it["path"])]
+            found.append(Subset(name, name == "default" or bool(config.get("default")), patterns))
+    return found
+
+
+def _listed(value: Any) -> list[Any]:
+    return value if isinstance(value, list) else [value]

@@ -5,6 +5,7 @@ import io
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import TextIO
 
@@ -33,7 +34,7 @@ _ADVICE = "if it is text, save it as UTF-8, or give `shard` its --encoding, such
 
 
 @contextmanager
-def opened(path: Path, encoding: str | None = None) -> Iterator[TextIO]:
+def opened(path: Path, encoding: str | None = None, errors: str = "strict") -> Iterator[TextIO]:
     """`encoding` is for a file that has no byte order mark, and is not UTF-8."""
     try:
         with unpacking.opened(path) as data:
@@ -42,7 +43,7 @@ def opened(path: Path, encoding: str | None = None) -> Iterator[TextIO]:
                 encoding = marked
             elif encoding is None or (path.is_file() and _is_utf8(path, encoding)):
                 encoding = "utf-8"
-            with io.TextIOWrapper(data, encoding) as text:
+            with io.TextIOWrapper(data, encoding, errors) as text:
                 yield text
     except UnicodeError as error:
         raise JobError(f"{path} is not text in {encoding}: {_ADVICE}") from error
@@ -73,11 +74,14 @@ def _has_many(control_codes: int, letters: int) -> bool:
     return control_codes > max(1, _MOST_CONTROL_CODES * letters)
 
 
-def pieces(path: Path, encoding: str | None = None, column: str = "text") -> Iterator[tuple[str, bool]]:
+def pieces(
+    path: Path, encoding: str | None = None, column: str = "text", bad: records.BadLines | None = None
+) -> Iterator[tuple[str, bool]]:
     """A file's text in pieces, each with whether it ends a document. A record is one, and so is a plain file."""
     if (kind := unpacking.suffix(path)) not in records.SUFFIXES and not records.is_binary(path):
         return _plain_pieces(path, encoding)
-    return ((text, True) for text in records.documents(_values(path, kind, encoding, column), path, column))
+    values = _values(path, kind, encoding, column)
+    return ((text, True) for text in records.documents(values, path, column, bad or records.BadLines()))
 
 
 def _values(path: Path, kind: str, encoding: str | None, column: str) -> records.Values:
@@ -88,7 +92,14 @@ def _values(path: Path, kind: str, encoding: str | None, column: str) -> records
         is_bare = path.is_file() and records.has_bare_quotes(_lines(path, encoding))
         yield from records.of_csv(_lines(path, encoding), path, column, is_bare)
     else:
-        yield from records.of_json(_lines(path, encoding), path, column)
+        # A stray byte costs only its line.
+        with opened(path, encoding, "surrogateescape") as file:
+            yield from records.of_json(file, path, column, partial(_refuse_bytes, file.encoding))
+
+
+def _refuse_bytes(encoding: str, text: str, place: str) -> None:
+    if records.has_half_a_letter(_refuse_nul(text, place)):
+        raise JobError(f"{place} is not text in {encoding}: {_ADVICE}")
 
 
 def _lines(path: Path, encoding: str | None) -> Iterator[str]:

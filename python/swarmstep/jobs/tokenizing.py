@@ -3,12 +3,18 @@
 import hashlib
 import json
 import string
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
 from itertools import chain, pairwise
 from typing import Any
 
+import numpy as np
+
 from ..errors import JobError
 from . import extras
+from .description import token_bytes
 from .terminal import first_line, say
 
 _MOST_UNKNOWN = 0.1
@@ -19,20 +25,113 @@ _SAMPLE = "It's 12345.67 O'Clock:\tZoë  SAID\n\nﬁne, ½ Привет 你好 e
 _SAMPLED_TOKENS = 20_000
 
 
+Piece = tuple[str, bool]
+"""Some text, and whether it ends a document."""
+
+
+@dataclass(frozen=True)
+class Tally:
+    """What is known of the text that has been encoded."""
+
+    tokens: int = 0
+    """With those that frame the documents."""
+    largest: int = 0
+    spelling: int = 0
+    """Without them."""
+    unknown: int = 0
+    spelled_out_ends: int = 0
+    letters: str = ""
+    """Each kind once."""
+    is_inside_a_document: bool = False
+
+    def then(self, more: "Tally") -> "Tally":
+        return Tally(
+            self.tokens + more.tokens,
+            max(self.largest, more.largest),
+            self.spelling + more.spelling,
+            self.unknown + more.unknown,
+            self.spelled_out_ends + more.spelled_out_ends,
+            self.letters + "".join(sorted(set(more.letters) - set(self.letters))),
+            more.is_inside_a_document,
+        )
+
+
+class Encoder:
+    """The part of a tokenizer that workers get. This one makes a token of each byte."""
+
+    width = 2
+    """The bytes that any of its tokens fits in."""
+
+    def encode(self, pieces: Sequence[Piece], is_inside_a_document: bool) -> tuple[bytes, Tally]:
+        text = "".join(text + "\n" * ends for text, ends in pieces)
+        tokens = np.frombuffer(text.encode(), np.uint8).astype(f"<u{self.width}")
+        is_inside = not pieces[-1][1] if pieces else is_inside_a_document
+        return tokens.tobytes(), Tally(len(tokens), int(tokens.max(initial=0)), is_inside_a_document=is_inside)
+
+
+@dataclass
+class _Framing(Encoder):
+    ids: Callable[[list[str]], list[list[int]]]
+    start: list[int]
+    end: list[int]
+    end_token: tuple[int, str] | None
+    unknown_token: tuple[int, str] | None
+    width: int
+
+    def encode(self, pieces: Sequence[Piece], is_inside_a_document: bool) -> tuple[bytes, Tally]:
+        """A text may spell out its own start and end tokens. Those are not doubled."""
+        texts, framed, spelling, is_inside = [text for text, _ in pieces], list[int](), 0, is_inside_a_document
+        end_token, start, text = self.end_token and self.end_token[0], self.start, "\n".join(texts)
+        unknown = -text.count(self.unknown_token[1]) if self.unknown_token else 0
+        for ids, (_, ends) in zip(self.ids(texts), pieces, strict=True):
+            spelling += len(ids)
+            unknown += ids.count(self.unknown_token[0]) if self.unknown_token else 0
+            cuts = [at + 1 for at, token in enumerate(ids) if token == end_token] if end_token in ids else []
+            for first, last in pairwise([0, *cuts, len(ids)]):
+                if part := ids[first:last]:
+                    if not is_inside and part[: len(start)] != start:
+                        framed += start
+                    framed += part
+                    is_inside = part[-1] != end_token or start == [end_token]
+            if ends and is_inside:
+                framed += self.end
+                is_inside = False
+        tokens = np.array(framed, f"<u{self.width}")
+        letters = "".join(map(chr, np.bincount(np.frombuffer(text.encode("utf-32-le"), "<u4")).nonzero()[0]))
+        ends = text.count(self.end_token[1]) if self.end_token else 0
+        tally = Tally(len(tokens), int(tokens.max(initial=0)), spelling, unknown, ends, letters, is_inside)
+        return tokens.tobytes(), tally
+
+
+def _ids_of(loaded: Any, pieces: list[str]) -> list[list[int]]:
+    ids: list[list[int]] = loaded(pieces, add_special_tokens=False, verbose=False)["input_ids"] if pieces else []
+    return ids
+
+
+def _ids_of_backend(backend: Any, splits_special_tokens: bool, pieces: list[str]) -> list[list[int]]:
+    """It works out no offsets, and a worker that has only this need not import transformers."""
+    # A pickle lacks this.
+    backend.encode_special_tokens = splits_special_tokens
+    return [it.ids for it in backend.encode_batch_fast(pieces, add_special_tokens=False)]
+
+
 class Tokenizer:
     """Makes a token of each byte."""
 
     start: Sequence[int] = ()
     """What comes before each document."""
 
-    def encode(self, pieces: list[str]) -> Sequence[Sequence[int]]:
-        return [piece.encode() for piece in pieces]
+    def encoder(self) -> Encoder:
+        return Encoder()
 
-    def framed(self, ids: Sequence[int], ends: bool) -> Sequence[int]:
-        """The next piece's tokens, with those that belong around a document."""
-        return [*ids, *(b"\n" if ends else b"")]
+    def framing(self) -> list[list[int]]:
+        """What comes before each document, and what after."""
+        return [[], list(b"\n")]
 
-    def finish(self) -> None:
+    def check_letters(self, letters: str) -> None:
+        """Raises if it would drop one of these."""
+
+    def finish(self, tally: Tally) -> None:
         """Says what was not encoded as it was written, and raises if that is much."""
 
     def vocabulary(self, largest_token: int) -> str:
@@ -62,48 +161,36 @@ class _Pretrained(Tokenizer):
             raise JobError(f"{name} has no tokenizer's files: save the tokenizer there too, or name its model")
         self._name, self._loaded = name, loaded
         self.start, self._end = _template(loaded)
-        self._is_inside_a_document = False
-        self._unknown_token = _unknown_token(loaded)
         self._letters, self._dropped_signs = set[str](), ""
-        self._tokens = self._unknown = self._ends = 0
 
-    def encode(self, pieces: list[str]) -> Sequence[Sequence[int]]:
-        loaded, text = self._loaded, "\n".join(pieces)
-        self._check_letters(set(text) - self._letters)
-        encoded = self._ids(pieces)
-        self._tokens += sum(map(len, encoded))
-        if (unknown := self._unknown_token) is not None:
-            spelled_out = text.count(loaded.convert_ids_to_tokens(unknown))
-            self._unknown += sum(ids.count(unknown) for ids in encoded) - spelled_out
-        if loaded.eos_token is not None:
-            self._ends += text.count(loaded.eos_token)
-        return encoded
+    def encoder(self) -> Encoder:
+        loaded, ids = self._loaded, partial(_ids_of, self._loaded)
+        if (backend := getattr(loaded, "backend_tokenizer", None)) is not None:
+            # A class may treat a text in ways of its own. Its call also ends any truncation and padding in the backend.
+            quick = partial(_ids_of_backend, backend, loaded.split_special_tokens)
+            sample = [_SAMPLE, *(f"a{token} b" for token in loaded.all_special_tokens)]
+            with suppress(ValueError):
+                ids = quick if ids(sample) == quick(sample) else ids
+        end, unknown = (
+            None if it is None else (it, loaded.convert_ids_to_tokens(it))
+            for it in (loaded.eos_token_id, _unknown_token(loaded))
+        )
+        return _Framing(ids, list(self.start), self._end, end, unknown, token_bytes(max(loaded.get_vocab().values())))
 
-    def framed(self, ids: Sequence[int], ends: bool) -> Sequence[int]:
-        """A text may spell out its own start and end tokens. Those are not doubled."""
-        framed, start, end_token = list[int](), list(self.start), self._loaded.eos_token_id
-        cuts = [at + 1 for at, token in enumerate(ids) if token == end_token] if end_token in ids else []
-        for first, last in pairwise([0, *cuts, len(ids)]):
-            if part := list(ids[first:last]):
-                if not self._is_inside_a_document and part[: len(start)] != start:
-                    framed += start
-                framed += part
-                self._is_inside_a_document = part[-1] != end_token or start == [end_token]
-        if ends and self._is_inside_a_document:
-            framed += self._end
-            self._is_inside_a_document = False
-        return framed
+    def framing(self) -> list[list[int]]:
+        return [list(self.start), self._end]
 
-    def finish(self) -> None:
-        unknown = f"{self._unknown:,} of the {self._tokens:,} tokens stand for text that {self._name} cannot spell"
-        if self._unknown > _MOST_UNKNOWN * self._tokens:
+    def finish(self, tally: Tally) -> None:
+        unknown = f"{tally.unknown:,} of the {tally.spelling:,} tokens stand for text that {self._name} cannot spell"
+        if tally.unknown > _MOST_UNKNOWN * tally.spelling:
             raise JobError(f"{unknown}: use a tokenizer that suits the text")
-        if self._unknown > 0:
+        if tally.unknown > 0:
             say(f"Note: {unknown}.")
         if signs := self._dropped_signs:
             say(f"Note: {self._name} drops {len(signs):,} kinds of sign, such as {signs[:20]!r}.")
-        if self._ends:
-            say(f"Note: the text has {self._loaded.eos_token} {self._ends:,} times, and each ends a document.")
+        if tally.spelled_out_ends:
+            times = f"{tally.spelled_out_ends:,} times"
+            say(f"Note: the text has {self._loaded.eos_token} {times}, and each ends a document.")
         if self.start:
             say(f"Each document begins with {self._loaded.decode(self.start)}, as {self._name} has it.")
         elif not self._end:
@@ -122,11 +209,11 @@ class _Pretrained(Tokenizer):
         return _digest([tokens, self._ids([" ".join(sample), "".join(sample)])])
 
     def _ids(self, pieces: list[str]) -> list[list[int]]:
-        ids: list[list[int]] = self._loaded(pieces, add_special_tokens=False, verbose=False)["input_ids"]
-        return ids
+        return _ids_of(self._loaded, pieces)
 
-    def _check_letters(self, new: set[str]) -> None:
+    def check_letters(self, letters: str) -> None:
         """A tokenizer that has no token for the unknown leaves it out."""
+        new = set(letters) - self._letters
         self._letters |= new
         # Many tokenizers keep a blank only as a part of the next word.
         for letter in sorted(new - {" ", _BROKEN_LETTER}):
