@@ -7,10 +7,14 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 export SWARMSTEP_UPNP := 0
 export SWARMSTEP_DHT := 0
 
-.PHONY: demo check test models outside bugs planted audit lock
+.PHONY: demo quick check test models outside bugs planted audit lock
 .PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick test-upgrade test-open-bugs
 
 SIDE_BY_SIDE := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
+# The stages run side by side, so each says how long after the start it ended.
+BEGAN_S := $(or $(BEGAN_S),$(shell date +%s))
+export BEGAN_S
+ENDED = @echo "$@ ended after $$(( $$(date +%s) - $(BEGAN_S) )) s"
 NEXTEST := cargo nextest run --locked --workspace
 # Installs this checkout's package in .venv. Cargo runs one build at a time in a folder, so this has its own.
 DEVELOP := . .venv/bin/activate && python -m maturin develop --locked --quiet --target-dir target/python
@@ -20,6 +24,12 @@ PYTEST_JOBS := $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 2 )))
 demo:
 	@.ci/toolchain
 	cargo run --locked --release --bin swarmstep -- lab run scenarios/demo.toml --out out/demo
+
+# After a change to the protocol: its own tests and forty storms. It builds neither the command nor the Python package.
+quick:
+	@.ci/toolchain nextest
+	cargo nextest run --locked --package swarmstep-protocol --package swarmstep-lab --profile quick
+	$(ENDED)
 
 # Formatting, lints, unit tests and a few simulated faults. It installs no system package.
 check:
@@ -34,9 +44,11 @@ test:
 
 build:
 	cargo build --locked --workspace --all-targets
+	$(ENDED)
 
 venv:
 	.ci/python
+	$(ENDED)
 
 lint: build venv
 	cargo fmt --all --check
@@ -44,6 +56,7 @@ lint: build venv
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	nice .venv/bin/python -m mypy
+	$(ENDED)
 
 # The larger models of finality, which take minutes each.
 models:
@@ -52,29 +65,36 @@ models:
 
 test-quick: build
 	$(NEXTEST) --profile check
+	$(ENDED)
 
 test-real-time: build
 	$(NEXTEST) --profile real-time
+	$(ENDED)
 
 test-virtual-time: build
 	nice $(NEXTEST) --profile virtual-time
+	$(ENDED)
 
 test-upgrade: build
 	nice .ci/next-release
 	$(NEXTEST) --test organiser --run-ignored only -E 'test(upgrades::)'
+	$(ENDED)
 
 test-docs: build
 	nice cargo test --locked --workspace --doc
+	$(ENDED)
 
 test-python: build venv
 	$(DEVELOP)
 	.venv/bin/python -m pytest --quiet --numprocesses $(PYTEST_JOBS) --dist worksteal
 	. .venv/bin/activate && python .ci/smoke.py
+	$(ENDED)
 
 # The scripts of the open bugs, as expected failures. They come last, so that they starve no other test.
 test-open-bugs: venv
 	$(DEVELOP)
 	.venv/bin/python -m pytest --quiet -rfsX --numprocesses $$((2 * $(PYTEST_JOBS) - 2)) --dist loadgroup python/tests/open_bugs.py
+	$(ENDED)
 
 # Real clients under faults, held against the promises. See outside/README.md.
 outside:

@@ -13,8 +13,18 @@ const SEEDS: Range<u64> = 0..800;
 
 #[test]
 fn eight_hundred_storms_break_no_promise_and_every_swarm_recovers() {
+    assert_storms_pass(SEEDS);
+}
+
+/// For `make quick`.
+#[test]
+fn forty_storms_more_break_none() {
+    assert_storms_pass(SEEDS.end..SEEDS.end + 40);
+}
+
+fn assert_storms_pass(seeds: Range<u64>) {
     let failures = Mutex::new(Vec::new());
-    fuzz::for_each_seed(SEEDS, std::thread::available_parallelism().map_or(1, usize::from).min(16), |seed| {
+    fuzz::for_each_seed(seeds, std::thread::available_parallelism().map_or(1, usize::from).min(16), |seed| {
         let failure = Case::draw(seed).play().1;
         failures.lock().unwrap().extend(failure.map(|it| format!("swarmstep lab fuzz --seeds {seed}: {it}")));
     });

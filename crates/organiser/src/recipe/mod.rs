@@ -168,8 +168,9 @@ impl Recipe {
         let rule = "at least 1, and no more than `rows`. Above 1,024 it may be four times `target_samples` at most";
         let is_batch = |size: &u64| (1..=Charter::largest_batch(target, rows)).contains(size);
         let batch_size = checked(file.batch_size.as_ref(), "batch_size", rule, is_batch)?;
-        let rule = "a finite share above 0, such as 0.05";
-        let loss_tolerance = checked(file.loss_tolerance.as_ref(), "loss_tolerance", rule, settings::is_positive)?;
+        let rule = "a share above 0 and up to 1, such as 0.05 for 5%";
+        let loss_tolerance =
+            checked(file.loss_tolerance.as_ref(), "loss_tolerance", rule, |it| *it > 0.0 && *it <= 1.0)?;
         let suits = |codec: &Codec| file.optimizer.is_muon() || !matches!(codec, Codec::Fitted { .. });
         let codec = checked(file.codec.as_ref(), "codec", "another, unless `kind` is \"muon\"", suits)?;
         let volunteers = file.volunteers.resolve()?;

@@ -138,7 +138,7 @@ pub enum AmendmentError {
     CheckpointEvery,
     #[error("a batch must have between 1 and {0} rows")]
     BatchSize(u64),
-    #[error("the tolerance must be a finite share above 0, such as 0.05")]
+    #[error("the tolerance must be a share above 0 and up to 1, such as 0.05 for 5%")]
     LossTolerance,
     #[error("this run has no job, so its volunteers run programs of their own: send them the new one")]
     NoJob,
@@ -169,7 +169,7 @@ impl Change {
             Self::FinalRate(rate) => (is_rate(rate), AmendmentError::Curve),
             Self::CoolDown { steps, final_rate } => (steps > 0 && is_rate(final_rate), AmendmentError::Curve),
             Self::BatchSize(Some(rows)) => ((1..=most_rows).contains(&rows), AmendmentError::BatchSize(most_rows)),
-            Self::LossTolerance(Some(share)) => (share > 0.0 && share.is_finite(), AmendmentError::LossTolerance),
+            Self::LossTolerance(Some(share)) => (share > 0.0 && share <= 1.0, AmendmentError::LossTolerance),
             Self::Job(_) => (charter.clauses.job.is_some(), AmendmentError::NoJob),
             Self::BatchSize(None) | Self::LossTolerance(None) => return Ok(()),
             Self::WarmupSteps(_) | Self::StableSteps(_) | Self::Shape(_) | Self::Withdraw(_) => return Ok(()),
