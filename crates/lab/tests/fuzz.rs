@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use swarmstep_lab::fuzz::{self, Case, Feature};
+use swarmstep_lab::record::{Entry, Line};
 use swarmstep_lab::scenario::{Codec, Deed, PaddingOptimizer};
 use swarmstep_lab::sim::Intervention;
 use swarmstep_protocol::{OLDEST_VERSION, VERSION};
@@ -71,12 +72,28 @@ fn those_storms_mostly_have_what_ships_and_have_any_five_features_in_every_combi
     assert!(has_enough(20, |case| case.options.version == OLDEST_VERSION));
     assert!(has_enough(150, |case| !case.scenario.run.steward));
     assert!(has_enough(80, |case| case.scenario.enrol().len() >= 50));
+    assert!(cases.iter().filter(|case| case.scenario.run.codec == Codec::TRELLIS).count() >= 150);
+    assert!(cases.iter().filter(|case| case.scenario.run.local_steps.is_some()).count() >= 50);
+}
+
+/// The leader deals the shards, so a case must be played to show who keeps them.
+#[test]
+fn in_the_storms_that_are_drawn_for_it_peers_that_cannot_be_dialled_keep_shards() {
+    let is_drawn = |seed: &u64| Feature::compatible(&Feature::drawn_by(*seed)).contains(&Feature::UndialableKeepers);
+    assert!(SEEDS.filter(is_drawn).count() >= 40);
+    for seed in SEEDS.filter(is_drawn).take(4) {
+        let has_such_keeper = |line: &Line| match &line.entry {
+            Entry::Sealed(sealed) => sealed.owners.iter().any(|(name, _)| name.contains("-nat")),
+            _ => false,
+        };
+        assert!(Case::draw(seed).play().0.lines.iter().any(has_such_keeper), "seed {seed}");
+    }
 }
 
 /// Peers punch only where that helps, so a case must be played to show that they do.
 #[test]
 fn in_those_storms_holes_are_punched_with_and_without_one_state_a_codec_and_muon() {
-    let is_short = |seed: &u64| Feature::drawn_by(*seed).contains(&Feature::ShortUplinks);
+    let is_short = |seed: &u64| Feature::compatible(&Feature::drawn_by(*seed)).contains(&Feature::ShortUplinks);
     let mut cases = Vec::from_iter(SEEDS.filter(is_short).map(Case::draw));
     cases.sort_by_key(|case| case.scenario.enrol().len());
     for set in 0..8 {

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use swarmstep_protocol::{Change, Halt, Samples, VERSION};
-use swarmstep_tensor::{Codec, Decay, Stage};
+use swarmstep_tensor::{Codec, Decay, LocalSteps, Stage};
 
 use super::{rounded, spread, swarm, weighted};
 use crate::scenario::{PaddingOptimizer, Run};
@@ -38,12 +38,20 @@ fn change(run: &Run, rng: &mut ChaCha8Rng) -> Change {
     match rng.random_range(0..9) {
         0 | 1 => Change::PeakRate(spread(rng, 0.01..0.1)),
         2 => Change::Curve { warmup_steps: 1, decay: Decay::linear(rng.random_range(0..20), 50, 0.2) },
-        3 => Change::Target(Samples(rng.random_range(run.target_samples.div_ceil(2)..=run.target_samples))),
+        3 => {
+            let least = run.target_samples.div_ceil(2).max(swarm::fewest_samples(run));
+            Change::Target(Samples(rng.random_range(least..=run.target_samples)))
+        }
         4 | 5 => {
             let may_be_fitted = run.padding_optimizer == PaddingOptimizer::Muon;
-            let codec = if may_be_fitted && rng.random() { Codec::FITTED } else { swarm::lossy_codec(rng) };
+            let codec = match may_be_fitted && rng.random() {
+                _ if swarm::is_trellis(run.codec) => swarm::trellis_codec(rng),
+                true => Codec::FITTED,
+                false => swarm::lossy_codec(rng),
+            };
             let bytes = |codec: Codec, stage| codec.bytes(stage, 1 << 16);
             let fits = [Stage::Contribution, Stage::Update].iter().all(|&it| bytes(codec, it) <= bytes(run.codec, it));
+            let fits = fits && (run.local_steps.is_none() || LocalSteps::bears(codec));
             Change::Codec(if fits && rng.random_ratio(3, 4) { codec } else { run.codec })
         }
         6 => Change::ClipNorm(rng.random_ratio(2, 3).then(|| spread(rng, 0.1..3.0))),

@@ -22,6 +22,12 @@ pub enum Feature {
     Codec,
     /// The owners run the optimizer.
     Muon,
+    /// They do, and the codec is `trellis`, as `init` chooses for a large model.
+    Trellis,
+    /// The trainers take local steps.
+    LocalSteps,
+    /// The optimizer is more work than those who can be dialled could do, so others keep shards too.
+    UndialableKeepers,
     /// The organiser amends the run during the storm.
     Amendments,
     /// If so, a copy of its folder gives peers rivals of the confirmed amendments, unless the storm has a forced recovery.
@@ -57,6 +63,9 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::OneState, 0.55),
     (Feature::Codec, 0.7),
     (Feature::Muon, 0.55),
+    (Feature::Trellis, 0.35),
+    (Feature::LocalSteps, 0.12),
+    (Feature::UndialableKeepers, 0.1),
     (Feature::Amendments, 0.55),
     (Feature::RivalAmendments, 0.3),
     (Feature::Steward, 0.75),
@@ -74,6 +83,17 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::BrokenPairs, 0.0),
 ];
 
+/// No run can have both of a pair, so a case with the first goes without the second.
+const EXCLUSIONS: &[(Feature, Feature)] = &[
+    (Feature::OldVersion, Feature::Trellis),
+    (Feature::OldVersion, Feature::LocalSteps),
+    (Feature::OldVersion, Feature::UndialableKeepers),
+    (Feature::SeveralGroups, Feature::UndialableKeepers),
+    (Feature::UndialableKeepers, Feature::ShortUplinks),
+    (Feature::UndialableKeepers, Feature::LocalSteps),
+    (Feature::LocalSteps, Feature::Trellis),
+];
+
 impl Feature {
     /// Every one.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -85,6 +105,17 @@ impl Feature {
         let has =
             |(feature, chance): &&(Self, f64)| super::stream(seed, &format!("has {feature}")).random_bool(*chance);
         CHANCES.iter().filter(has).map(|(feature, _)| *feature).collect()
+    }
+
+    /// Those of some features that one run can have together.
+    pub fn compatible(features: &BTreeSet<Self>) -> BTreeSet<Self> {
+        let mut kept = features.clone();
+        for (first, second) in EXCLUSIONS {
+            if kept.contains(first) {
+                kept.remove(second);
+            }
+        }
+        kept
     }
 
     /// The stream from which its details are drawn.

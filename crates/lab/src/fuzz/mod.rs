@@ -48,8 +48,9 @@ impl Case {
         Self::draw_with(seed, &Feature::drawn_by(seed))
     }
 
-    /// Draws the case that a seed has with just these features.
+    /// Draws the case that a seed has with just these features, as far as they go together.
     pub fn draw_with(seed: u64, features: &BTreeSet<Feature>) -> Self {
+        let features = &Feature::compatible(features);
         let mut scenario = swarm::draw(seed, features);
         let mut options = storm::draw(&mut scenario, features);
         let rng_of = |feature: Feature| features.contains(&feature).then(|| feature.stream(seed));

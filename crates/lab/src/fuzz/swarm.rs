@@ -1,15 +1,17 @@
 //! Draws a swarm that physics allows to keep the promises: mostly a small one, with mixed links and speeds.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use swarmstep_protocol::PeerKey;
-use swarmstep_tensor::Stage;
+use swarmstep_tensor::{Format, LocalSteps, Shard, Stage};
 
 use super::{Feature, rounded, spread, stream, weighted};
 use crate::scenario::{Class, Codec, PaddingOptimizer, Run, Scenario};
-use crate::standin::StandIn;
+use crate::standin::{self, StandIn};
 
 /// A fault may leave one dialable peer to serve everybody. Its uplink can give each a state in this long.
 const SERVE_ALL_S: f64 = 15.0;
@@ -17,6 +19,8 @@ const SERVE_ALL_S: f64 = 15.0;
 const SERVE_ALL_SHORT_S: f64 = 30.0;
 /// Where updates are small, epochs are no shorter than this, since each costs the simulator as much as a long one.
 const EPOCH_S_MIN: f64 = 2.0;
+/// Matrices of this width are much work for their size.
+const WIDE: u64 = 1024;
 /// With so many peers online, and so many of them dialable, a roster has two groups or more.
 pub const SEVERAL_GROUPS: (usize, usize) = (48, 6);
 
@@ -26,6 +30,7 @@ pub fn draw(seed: u64, features: &BTreeSet<Feature>) -> Scenario {
     let rng_of = |feature: Feature| has(feature).then(|| feature.stream(seed));
     let sizes = match (has(Feature::SeveralGroups), has(Feature::ShortUplinks)) {
         (true, _) => weighted(rng, &[(16, 50..65), (3, 65..101), (1, 101..201)]),
+        _ if has(Feature::UndialableKeepers) => 4..17,
         (false, true) => weighted(rng, &[(25, 4..7), (45, 7..17), (30, 17..48)]),
         (false, false) => weighted(rng, &[(4, 1..2), (10, 2..3), (30, 3..6), (40, 6..17), (16, 17..48)]),
     };
@@ -35,6 +40,9 @@ pub fn draw(seed: u64, features: &BTreeSet<Feature>) -> Scenario {
         let mut scenario = of_size(seed, rng, size);
         if let Some(rng) = &mut rng_of(Feature::ShortUplinks) {
             shorten_uplinks(&mut scenario, rng, least_dialable);
+        }
+        if let Some(rng) = &mut rng_of(Feature::UndialableKeepers) {
+            outgrow_the_dialable(&mut scenario, rng);
         }
         if online(&scenario, |_| true) >= least_online && online(&scenario, |class| class.reachable) >= least_dialable {
             break scenario;
@@ -46,17 +54,24 @@ pub fn draw(seed: u64, features: &BTreeSet<Feature>) -> Scenario {
             class.punch_share = weighted(rng, &[(12, 1.0), (3, 0.95), (2, 0.7), (1, 0.0)]);
         }
     }
-    if let Some(rng) = &mut rng_of(Feature::Muon) {
-        step_at_owners(&mut scenario.run, rng);
+    if (has(Feature::Muon) || has(Feature::Trellis)) && !has(Feature::UndialableKeepers) {
+        step_at_owners(&mut scenario.run, &mut Feature::Muon.stream(seed));
     }
     if let Some(rng) = &mut rng_of(Feature::Codec) {
         let (other, is_fitted) = (lossy_codec(rng), rng.random_ratio(3, 4));
         scenario.run.codec = if has(Feature::Muon) && is_fitted { Codec::FITTED } else { other };
     }
+    if has(Feature::Trellis) || has(Feature::UndialableKeepers) {
+        scenario.run.codec = trellis_codec(&mut Feature::Trellis.stream(seed));
+    }
+    if let Some(rng) = &mut rng_of(Feature::LocalSteps) {
+        take_local_steps(&mut scenario, rng);
+    }
     if has(Feature::ShortUplinks) {
         let epoch_s = spreading_s(&scenario) / spread(&mut stream(seed, "haste"), 1.1..3.0);
         scenario.run.target_samples = (samples_per_s(&scenario) * epoch_s.max(EPOCH_S_MIN)).ceil() as u64;
     }
+    scenario.run.target_samples = scenario.run.target_samples.max(fewest_samples(&scenario.run));
     scenario
 }
 
@@ -97,10 +112,8 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
     scenario
 }
 
-/// Leaves only a few peers dialable, on thin uplinks.
-fn shorten_uplinks(scenario: &mut Scenario, rng: &mut ChaCha8Rng, least_dialable: usize) {
-    let size = scenario.enrol().len();
-    let dialable = rng.random_range(least_dialable..=least_dialable.max(size / 5));
+/// Leaves only so many peers dialable, in a class of their own.
+fn leave_dialable(scenario: &mut Scenario, dialable: usize) {
     let first = scenario.classes[0].clone();
     for class in &mut scenario.classes {
         (class.name, class.reachable) = (format!("{}-nat", class.name.replace("-nat", "")), false);
@@ -109,13 +122,38 @@ fn shorten_uplinks(scenario: &mut Scenario, rng: &mut ChaCha8Rng, least_dialable
         scenario.classes.iter_mut().max_by_key(|class| class.count).expect("there is a class").count -= 1;
     }
     scenario.classes.retain(|class| class.count > 0);
+    scenario.classes.insert(0, Class { name: "server".into(), count: dialable, spare: 0, ..first });
+}
+
+/// Leaves only a few peers dialable, on thin uplinks.
+fn shorten_uplinks(scenario: &mut Scenario, rng: &mut ChaCha8Rng, least_dialable: usize) {
+    let size = scenario.enrol().len();
+    leave_dialable(scenario, rng.random_range(least_dialable..=least_dialable.max(size / 5)));
 
     // The state is as large as one of those uplinks can give to everybody in time, and the update is nearly all of it.
     let serve_all_s = spread(rng, SERVE_ALL_SHORT_S / 2.0..SERVE_ALL_SHORT_S);
     scenario.run.padding_optimizer = PaddingOptimizer::Sgd;
     scenario.run.padding_mb = rounded(spread(rng, 4.0..12.0) * serve_all_s / 8.0 / size as f64);
-    let up_mbit = Some((size as f64 * state_mbit(scenario) / serve_all_s).ceil());
-    scenario.classes.insert(0, Class { name: "server".into(), count: dialable, spare: 0, up_mbit, ..first });
+    scenario.classes[0].up_mbit = Some((size as f64 * state_mbit(scenario) / serve_all_s).ceil());
+}
+
+/// Leaves only a few peers dialable, and gives the model wide matrices: a second of Muon for each, and for a few more.
+fn outgrow_the_dialable(scenario: &mut Scenario, rng: &mut ChaCha8Rng) {
+    let size = scenario.enrol().len();
+    let dialable = rng.random_range(1..=online(scenario, |_| true).div_ceil(4));
+    leave_dialable(scenario, dialable);
+    step_at_owners(&mut scenario.run, rng);
+    scenario.run.padding_width = Some(WIDE);
+    let work = Duration::from_secs(dialable as u64 + rng.random_range(1..=3));
+    while Duration::from_nanos(StandIn::of(scenario).model().shards().iter().map(Shard::cost).sum()) < work {
+        scenario.run.padding_mb = rounded(scenario.run.padding_mb + 1.0);
+    }
+    // After a partition any peer may have the only copy of the state, and must get it to a dialable one in time.
+    let one_copy_mbit = state_mbit(scenario) / SERVE_ALL_S;
+    for Class { up_mbit, down_mbit, reachable, .. } in &mut scenario.classes {
+        let mbit_min = (if *reachable { size as f64 } else { 1.0 } * one_copy_mbit).ceil();
+        [up_mbit, down_mbit].into_iter().flatten().for_each(|mbit| *mbit = mbit.max(mbit_min));
+    }
 }
 
 /// How long all dialable uplinks together need to give one update to each peer that cannot be dialled.
@@ -138,6 +176,33 @@ pub fn lossy_codec(rng: &mut ChaCha8Rng) -> Codec {
         _ => 4,
     };
     weighted(rng, &Codec::all().map(|codec| (weight(codec), codec)).collect::<Vec<_>>())
+}
+
+/// Mostly `trellis` itself.
+pub fn trellis_codec(rng: &mut ChaCha8Rng) -> Codec {
+    let others = Vec::from_iter(Codec::all().filter(|codec| is_trellis(*codec)));
+    if rng.random_ratio(3, 4) { Codec::TRELLIS } else { *others.choose(rng).expect("there are some") }
+}
+
+pub fn is_trellis(codec: Codec) -> bool {
+    matches!(codec.format(Stage::Contribution), Format::Trellis(_))
+}
+
+/// Gives a run local steps, and what they need.
+fn take_local_steps(scenario: &mut Scenario, rng: &mut ChaCha8Rng) {
+    let run = &mut scenario.run;
+    (run.local_steps, run.staleness) = (Some(weighted(rng, &[(2, 2), (2, 8), (1, 32)])), 0);
+    if run.padding_optimizer != PaddingOptimizer::Muon {
+        run.padding_optimizer = PaddingOptimizer::AdamW;
+    }
+    if !LocalSteps::bears(run.codec) || rng.random() {
+        run.codec = swarmstep_organiser::codec_for(&standin::model_of(run));
+    }
+}
+
+/// The least target that a run may have.
+pub fn fewest_samples(run: &Run) -> u64 {
+    run.local_steps.map_or(1, |steps| LocalSteps::of(steps).fewest_samples())
 }
 
 /// Gives a run Muon. A third of such runs clip.
