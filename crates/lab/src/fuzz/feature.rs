@@ -22,7 +22,7 @@ pub enum Feature {
     Codec,
     /// The owners run the optimizer.
     Muon,
-    /// They do, and the codec is `trellis`, as `init` chooses for a large model.
+    /// If they do, and there is a codec, it is `trellis`, as `init` chooses for a large model.
     Trellis,
     /// The trainers take local steps.
     LocalSteps,
@@ -63,7 +63,7 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::OneState, 0.55),
     (Feature::Codec, 0.7),
     (Feature::Muon, 0.55),
-    (Feature::Trellis, 0.35),
+    (Feature::Trellis, 0.75),
     (Feature::LocalSteps, 0.12),
     (Feature::UndialableKeepers, 0.1),
     (Feature::Amendments, 0.55),

@@ -54,14 +54,14 @@ pub fn draw(seed: u64, features: &BTreeSet<Feature>) -> Scenario {
             class.punch_share = weighted(rng, &[(12, 1.0), (3, 0.95), (2, 0.7), (1, 0.0)]);
         }
     }
-    if (has(Feature::Muon) || has(Feature::Trellis)) && !has(Feature::UndialableKeepers) {
+    if has(Feature::Muon) && !has(Feature::UndialableKeepers) {
         step_at_owners(&mut scenario.run, &mut Feature::Muon.stream(seed));
     }
     if let Some(rng) = &mut rng_of(Feature::Codec) {
         let (other, is_fitted) = (lossy_codec(rng), rng.random_ratio(3, 4));
         scenario.run.codec = if has(Feature::Muon) && is_fitted { Codec::FITTED } else { other };
     }
-    if has(Feature::Trellis) || has(Feature::UndialableKeepers) {
+    if [Feature::Trellis, Feature::Muon, Feature::Codec].into_iter().all(has) || has(Feature::UndialableKeepers) {
         scenario.run.codec = trellis_codec(&mut Feature::Trellis.stream(seed));
     }
     if let Some(rng) = &mut rng_of(Feature::LocalSteps) {
@@ -87,6 +87,7 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
         codec: Codec::F32,
         staleness: rng.random_range(0..=1),
         steward: true,
+        open: false,
     };
     let mut scenario = Scenario {
         seed,

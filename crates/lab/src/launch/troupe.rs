@@ -75,6 +75,7 @@ impl Troupe {
                 (mpsc::unbounded_channel(), watch::channel(Briefing::default()));
             let volunteer =
                 peer.name.parse().or_else(|_| format!("peer {}", peer.index).parse()).expect("a plain name");
+            let invite = if peer.is_stranger { Organiser::invite_without_vote } else { Organiser::invite };
             let assignment = Assignment {
                 seed: scenario.seed,
                 run: scenario.run.clone(),
@@ -82,7 +83,7 @@ impl Troupe {
                 links: links.path(),
                 names: folder.names(),
                 charter: folder.charter(),
-                invitation: organiser.invite(&volunteer, 0).to_string(),
+                invitation: invite(organiser, &volunteer, 0).to_string(),
                 bootstrap: bootstrap.clone(),
                 dht: dht.iter().flat_map(PrivateDht::nodes).copied().collect(),
                 port,

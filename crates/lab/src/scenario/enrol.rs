@@ -21,6 +21,9 @@ pub struct Enrolled {
     pub name: Arc<str>,
     /// Its place in [`Scenario::classes`].
     pub class: usize,
+    /// Whether it is a stranger in an open run.
+    #[serde(default)]
+    pub is_stranger: bool,
     /// Its own speed, drawn from the seed.
     pub samples_per_s: f64,
     /// Samples per local step.
@@ -52,6 +55,7 @@ impl Scenario {
                     index: peers.len(),
                     name: format!("{}-{number}", class.name).into(),
                     class: class_index,
+                    is_stranger: !self.trusts(class),
                     samples_per_s: class.samples_per_s * spread.sample(&mut speeds),
                     batch: class.batch,
                     link: Link {
@@ -71,7 +75,8 @@ impl Scenario {
                 });
             }
         }
-        let mut dialable: Vec<_> = peers.iter_mut().filter(|peer| peer.reachable && peer.online_at_start).collect();
+        let may_be_named = |peer: &&mut Enrolled| peer.reachable && peer.online_at_start && !peer.is_stranger;
+        let mut dialable: Vec<_> = peers.iter_mut().filter(may_be_named).collect();
         dialable.shuffle(&mut self.stream("bootstrap", 0));
         for peer in dialable.into_iter().take(BOOTSTRAP_PEERS_MAX) {
             peer.bootstrap = true;

@@ -90,6 +90,9 @@ impl Scenario {
             &format!("class.{first_online}.reachable"),
             "must be true for some peer that is online at the start, or nobody can find anybody",
         )?;
+        let can_found = |class: &Class| self.trusts(class) && class.count > 0 && (class.reachable || enrolled == 1);
+        let rule = "needs a class with trusted = true that can be dialled, and is online at the start";
+        top.require(self.classes.iter().any(can_found), "run.open", rule)?;
 
         for (index, event) in self.events.iter().enumerate() {
             let table = Table(format!("event.{index}."));

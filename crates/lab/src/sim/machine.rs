@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{
-    Charter, FakePasses, FakeSigner, InvitationId, Passes, Payload, Peer, PeerId, PeerKey, Start, Time,
-};
+use swarmstep_protocol::{Charter, FakeSigner, Payload, Peer, PeerId, PeerKey, Start, Time};
 
 use super::disk::Disk;
 use super::meter::Meter;
+use super::passes::{Badge, Badges, Pass};
 use super::process::Process;
 use super::processor::Processor;
 use super::trainer::Trainer;
@@ -32,33 +31,12 @@ pub struct Invitation {
     pub one_state: bool,
 }
 
-/// An invitation follows from the first key of its first machine. Any other key shows that one as its pass.
-#[derive(Clone, Copy, Default)]
-struct Pass {
-    first_key: Option<PeerKey>,
-    is_voteless: bool,
-}
-
-/// The pass of an invitation that may not vote.
-const VOTELESS: &[u8] = b"no vote";
-
-impl Passes for Pass {
-    fn own(&self) -> Vec<u8> {
-        if self.is_voteless {
-            return VOTELESS.to_vec();
-        }
-        self.first_key.map_or_else(Vec::new, |key| key.0.to_vec())
-    }
-
-    fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
-        FakePasses.invitation(&pass.try_into().map_or(*peer, PeerKey), &[]).filter(|_| pass != VOTELESS)
-    }
-}
-
 pub struct Machine {
     pub enrolled: Enrolled,
     pub key: PeerKey,
     pass: Pass,
+    /// If it has one, it stands for its pass.
+    badge: Option<Badge>,
     pub disk: Disk,
     pub backups: Backups<Disk>,
     /// Whether an event has filled its disk.
@@ -83,6 +61,7 @@ impl Machine {
             enrolled,
             key: PeerKey(rng.random()),
             pass: Pass::default(),
+            badge: None,
             // Its first start is on a new folder. Nobody claims it for a later one.
             disk: Disk { has_token: true, ..Disk::default() },
             backups: Backups::default(),
@@ -107,7 +86,7 @@ impl Machine {
             organiser: ORGANISER,
             id,
             signer: Arc::new(FakeSigner(self.key)),
-            passes: Arc::new(self.pass),
+            passes: if self.badge.is_some() { Arc::new(Badges) } else { Arc::new(self.pass) },
             seed: self.rng.random(),
             trains: true,
             one_state: invitation.one_state,
@@ -143,6 +122,12 @@ impl Machine {
         self.disk.wipe();
         self.pass.first_key.get_or_insert(self.key);
         self.key = PeerKey(self.rng.random());
+        self.badge.into_iter().for_each(|badge| self.wear(badge));
+    }
+
+    /// This changes its key.
+    pub fn wear(&mut self, badge: Badge) {
+        (self.badge, self.key) = (Some(badge), badge.on(self.key));
     }
 
     pub fn fill_disk(&mut self, full: bool) {

@@ -17,6 +17,7 @@ mod meter;
 mod mischief;
 mod net;
 mod organiser;
+mod passes;
 mod process;
 mod processor;
 mod shift;

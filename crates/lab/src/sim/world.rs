@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::RngExt;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::FxHashMap;
-use swarmstep_protocol::{Charter, Event, Manifest, Payload, PeerKey, Seal, VoteFile};
+use swarmstep_protocol::{Charter, Event, InvitationId, Manifest, Payload, PeerKey, Seal, VoteFile};
 
 use super::audit::Audit;
 use super::calm::Progress;
@@ -15,6 +16,7 @@ use super::machine::{Invitation, Machine};
 use super::mischief::Trickster;
 use super::net::Network;
 use super::organiser::Organiser;
+use super::passes::Badge;
 use super::process::state_write_s;
 use super::symbol::{self, Lineage};
 use super::trace::Tracer;
@@ -69,9 +71,15 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, options: &'a Options) -> Self {
         let enrolled = scenario.enrol();
         let mut machines: Vec<_> = enrolled.iter().map(|enrolled| Machine::new(scenario, enrolled.clone())).collect();
-        let is_voteless = |peer: &Enrolled| options.voteless.contains(&scenario.classes[peer.class].name);
+        let is_voteless =
+            |peer: &Enrolled| peer.is_stranger || options.voteless.contains(&scenario.classes[peer.class].name);
         let (voteless, voting): (Vec<_>, Vec<_>) = enrolled.iter().cloned().partition(is_voteless);
         voteless.iter().for_each(|peer| machines[peer.index].withhold_vote());
+        for (peer, machine) in enrolled.iter().zip(&mut machines).filter(|_| scenario.run.open) {
+            let holder = options.invitations.get(peer.index).unwrap_or(&peer.index);
+            let invitation = InvitationId(scenario.stream("invitation", *holder as u64).random());
+            machine.wear(Badge { invitation, may_vote: !is_voteless(peer) });
+        }
         let keys: Vec<_> = machines.iter().map(|machine| machine.key).collect();
         machines.iter_mut().zip(&options.invitations).for_each(|(machine, &of)| machine.share_invitation(keys[of]));
         let founder = &mut machines[Enrolled::founder(&voting).index];
