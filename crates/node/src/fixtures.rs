@@ -34,6 +34,7 @@ pub(crate) fn seal(epoch: u64, lineage: &Lineage, change: impl FnOnce(&mut Body)
         checkpoints: Vec::new(),
         disk_failed: false,
         invitation: None,
+        stranger: None,
         wakes: 0,
         started: None,
     };

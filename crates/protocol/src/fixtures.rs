@@ -49,6 +49,7 @@ pub fn info(index: u32, dialable: bool, uplink: u32) -> PeerInfo {
         checkpoints: Vec::new(),
         disk_failed: false,
         invitation: FakePasses.invitation(&peer(index).key, &[]),
+        stranger: None,
         wakes: 0,
         started: None,
     }

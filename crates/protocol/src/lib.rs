@@ -54,7 +54,7 @@ pub use crate::types::norm_memory::NormMemory;
 pub use crate::types::payload::{Contents, Manifest, Payload};
 pub use crate::types::receipt::{ReceiptError, Voucher};
 pub use crate::types::rendezvous;
-pub use crate::types::roster::{Member, PeerInfo, Roster, Started};
+pub use crate::types::roster::{Member, PeerInfo, Roster, Started, Stranger};
 pub use crate::types::seal::{
     Ancestry, Ballot, Body, Course, Eras, Leases, Onset, PackedProposal, PackedSeal, Proposal, Seal, SealError,
     UncheckedProposal, UncheckedSeal, Update,

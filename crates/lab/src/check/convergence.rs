@@ -244,7 +244,7 @@ impl<'a> Swarm<'a> {
             }
             Wait::State => self.holdings.lack_state(members),
             Wait::Backed => self.holdings.lack_backed(members),
-            Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),
+            Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Trusted => self.holdings.lack_quorum(members),
             Wait::Unanchored => !members.iter().any(is_running) && self.holdings.lack_quorum(members),
             // Those who are away are no reason to be late.
             Wait::NewerState | Wait::Voters => false,
@@ -414,7 +414,7 @@ impl<'a> Swarm<'a> {
             let fault = match (wait, newest) {
                 (Some(wait), _) if *causes.entry(wait).or_insert_with(|| self.has_cause(wait, members, t)) => {
                     let excuse = match wait {
-                        Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Unanchored => Excuse::NoQuorum,
+                        Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Unanchored | Wait::Trusted => Excuse::NoQuorum,
                         Wait::State => Excuse::NoState,
                         Wait::Backed => Excuse::NoBackedState,
                         _ => Excuse::CannotMark,

@@ -216,6 +216,8 @@ pub enum Wait {
     Unanchored,
     /// The run to reach its mark, which is too far ahead to be skipped to.
     Mark,
+    /// Any trusted peer, since it is a stranger in an open run.
+    Trusted,
 }
 
 impl fmt::Display for Wait {

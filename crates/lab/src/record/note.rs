@@ -160,6 +160,7 @@ fn waiting(wait: protocol::Wait) -> Wait {
         protocol::Wait::Voters { .. } => Wait::Voters,
         protocol::Wait::Seat => Wait::Seat,
         protocol::Wait::Votes => Wait::Votes,
+        protocol::Wait::Trusted => Wait::Trusted,
         protocol::Wait::Disk { .. } => Wait::Disk,
         protocol::Wait::Unanchored { .. } => Wait::Unanchored,
         protocol::Wait::Mark { .. } => Wait::Mark,

@@ -96,6 +96,8 @@ pub enum Wait {
         /// The mark.
         epoch: u64,
     },
+    /// It was invited to an open run without a vote, and no peer with one is in reach.
+    Trusted,
 }
 
 impl Wait {
@@ -123,6 +125,7 @@ impl Wait {
             protocol::Wait::Voters { away } => Self::Voters { away },
             protocol::Wait::Seat => Self::Seat,
             protocol::Wait::Votes => Self::Votes,
+            protocol::Wait::Trusted => Self::Trusted,
             protocol::Wait::Disk { epoch } => Self::Disk { epoch: epoch.0 },
             protocol::Wait::Unanchored { since } => Self::Unanchored { since: since.0 },
             protocol::Wait::Mark { epoch } => Self::Mark { epoch: epoch.0 },
@@ -131,7 +134,7 @@ impl Wait {
 
     fn grace(self) -> Duration {
         match self {
-            Self::Swarm => SWARM_GRACE,
+            Self::Swarm | Self::Trusted => SWARM_GRACE,
             Self::Seat => SEAT_GRACE,
             Self::Votes => VOTES_GRACE,
             _ => GRACE,
@@ -171,6 +174,10 @@ impl Awaited {
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
+            Self::Trusted => f.write_str(
+                "waiting for a trusted peer: this run is open, and only volunteers who may vote can lead it. It goes on \
+                 by itself once one of their machines is in reach",
+            ),
             Self::Swarm => f.write_str(
                 "waiting to find the swarm: after a start, this peer goes on only with enough of the voters. If the \
                  run is going on, ask its organiser or a volunteer for the address of a peer that is online, and start \

@@ -11,6 +11,7 @@ use super::member::ENDING_SILENCE;
 use super::outliers::Outliers;
 use super::reducer::{REPORT_PATIENCE, Reducer};
 use super::round_leader::{Dropouts, few_in_group};
+use super::strangers;
 use crate::runtime::context::Context;
 use crate::training::quota;
 use crate::training::quota::Size;
@@ -135,9 +136,12 @@ impl GroupLeader {
     }
 
     pub fn on_check_in(&mut self, cx: &mut Context, plan: &Plan, terms: Terms, from: PeerId, mut check_in: CheckIn) {
+        if check_in.entry.info.is_stranger() {
+            strangers::believe(&mut check_in);
+        }
         let entry = &mut check_in.entry;
         if entry.offered.len() > MAX_CONTRIBUTIONS
-            || !entry.info.is_own(from, cx.invitation_of(from))
+            || !cx.is_own(from, &entry.info)
             || entry.links.len() > MAX_LINKS
             || check_in.group != self.group
         {
@@ -330,10 +334,14 @@ impl GroupLeader {
         self.complete.iter().copied().filter(|id| inputs.iter().any(|(_, kept, ..)| kept == id)).collect()
     }
 
+    fn trusted(&self) -> impl Iterator<Item = &Entry> + Clone {
+        self.entries.values().filter(|entry| !entry.check_in.entry.info.is_stranger())
+    }
+
     /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
     fn bar_stuck_owners(&mut self, cx: &Context, plan: &Plan) {
         let mut complaints = BTreeMap::<Seat, usize>::new();
-        let senders = self.entries.values().filter(|entry| !entry.check_in.entry.offered.is_empty());
+        let senders = self.trusted().filter(|entry| !entry.check_in.entry.offered.is_empty());
         let owners = self.reducer.owners();
         for entry in senders.clone() {
             // One who complains of most owners has a fault of its own.
@@ -356,7 +364,7 @@ impl GroupLeader {
     /// by invitation. If fewer miss their parts, the others can make up the target.
     fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan) {
         let (mut senders, mut accusers) = (BTreeSet::new(), BTreeMap::<Seat, BTreeSet<_>>::new());
-        for entry in self.entries.values().filter(|entry| entry.sent_at.is_some()) {
+        for entry in self.trusted().filter(|entry| entry.sent_at.is_some()) {
             let invitation = entry.check_in.entry.info.invitation;
             senders.insert(invitation);
             let is_due = |at: Time| at > self.reducer.dealt_at() && entry.at - at > REPORT_PATIENCE;
@@ -396,7 +404,7 @@ impl GroupLeader {
             self.tenure.candidate(cx, plan, seat, reported).filter(|_| entry.is_some() || self.reducer.presumes(seat))
         };
         let seats = plan.groups[self.group as usize].seats.iter();
-        let is_open = |seat| plan.contact(seat).address.is_some() || plan.is_hub(seat) && self.is_reached(seat);
+        let is_open = |seat| plan.info(seat).is_server() || plan.is_hub(seat) && self.is_reached(seat);
         let mut candidates: Vec<_> = seats.filter(|&&seat| is_open(seat)).filter_map(candidate).collect();
         if candidates.is_empty() {
             let able = self.entries.values().filter(|entry| entry.check_in.entry.may_own);

@@ -118,7 +118,7 @@ impl Placement {
         let line = &everybody[..wanted.min(everybody.len())];
         let mut last = vec![None; shards.len()];
         for voucher in last_update {
-            let can_be_reached = |seat: &Seat| plan.contact(*seat).address.is_some() || everybody.contains(seat);
+            let can_be_reached = |seat: &Seat| plan.info(*seat).is_server() || everybody.contains(seat);
             let seat = plan.newest_seat(&voucher.owner).filter(can_be_reached);
             for shard in voucher.sums.iter().filter_map(|&(index, _)| beginning_at(&shards, index)) {
                 last[shard as usize] = seat;
@@ -299,7 +299,7 @@ impl Summers {
 
 /// The members that cannot be dialled, the strongest first.
 fn hidden_line(plan: &Plan) -> impl Iterator<Item = Seat> {
-    let seats = plan.groups[0].seats.iter().copied();
+    let seats = plan.groups[0].seats.iter().copied().filter(|&seat| !plan.info(seat).is_stranger());
     let mut hidden = Vec::from_iter(seats.filter(|&seat| plan.contact(seat).address.is_none()));
     hidden.sort_by_key(|&seat| Reverse(plan.info(seat).uplink));
     hidden.into_iter()

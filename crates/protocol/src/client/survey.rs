@@ -97,6 +97,9 @@ pub(super) struct Survey {
     wide_since: Option<Time>,
     /// Whether the run has records in the public DHT, and when they were first and last asked for.
     has_rendezvous: bool,
+    is_open: bool,
+    /// Where strangers have answered.
+    strangers: BTreeSet<SocketAddr>,
     asked_rendezvous: Option<(Time, Time)>,
 }
 
@@ -125,6 +128,8 @@ impl Survey {
             renewed_at: now,
             wide_since: None,
             has_rendezvous: arrival.charter.clauses.rendezvous,
+            is_open: arrival.charter.is_open(),
+            strangers: BTreeSet::new(),
             asked_rendezvous: None,
         }
     }
@@ -217,7 +222,8 @@ impl Survey {
     pub fn is_complete(&self) -> bool {
         let answered = self.sources.values().filter(|source| source.has_answered && source.is_compared);
         let answered: BTreeSet<SocketAddr> = answered.filter_map(|source| source.address).collect();
-        let is_all = || self.addresses.keys().all(|address| answered.contains(address));
+        let is_all =
+            || self.addresses.keys().all(|address| answered.contains(address) || self.strangers.contains(address));
         let has_waited = |at| self.now - at >= SURVEY && !self.is_fetching_log() && !self.is_outrun();
         self.answered_at.is_some_and(|at| has_waited(at) || is_all() && !self.is_behind())
     }
@@ -362,6 +368,23 @@ impl Survey {
 
     pub fn on_lost(&mut self, peer: PeerId) {
         self.sources.remove(&peer);
+    }
+
+    pub fn is_stranger(&self, peer: PeerId) -> bool {
+        self.is_open && !self.passes.admitted_with_vote(&peer.key)
+    }
+
+    /// A stranger may show the way to a trusted peer, while none has answered. Nothing else that it says is read.
+    pub fn on_strangers_message(&mut self, from: PeerId, message: Message) {
+        let Message::Visit(visit) = message else { return };
+        let (Visit::Catalogue(catalogue), Some(source)) = (*visit, self.sources.get(&from)) else { return };
+        if source.address.is_some_and(|it| self.strangers.insert(it))
+            && !self.has_answer()
+            && self.addresses.len() < MAX_ADDRESSES_KEPT / 2
+        {
+            self.add_addresses(catalogue.addresses);
+        }
+        self.hang_up(from);
     }
 
     pub fn on_catalogue(&mut self, from: PeerId, catalogue: Catalogue) -> Result<(), Refusal> {

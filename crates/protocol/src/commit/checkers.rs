@@ -54,6 +54,7 @@ impl Checkers {
     pub fn new(cx: &Context, plan: &Plan) -> Self {
         let count = if plan.deciders.len() == 1 && cx.charter.speaks_3002() { plan.roster.0.len() } else { 0 };
         let mut seats = Vec::from_iter((0..count as u32).map(Seat).filter(|seat| !plan.deciders.contains(seat)));
+        seats.retain(|&seat| !plan.info(seat).is_stranger());
         seats.sort_by_key(|&seat| Reverse((plan.contact(seat).address.is_some(), plan.info(seat).uplink)));
         seats.truncate(CHECKERS);
         let (lacking, timer) = Default::default();

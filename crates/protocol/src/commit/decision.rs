@@ -132,8 +132,7 @@ pub(crate) fn needs_new_infos(cx: &Context, leader: &RoundLeader, plan: &Plan, u
     let is_guest = |info: &PeerInfo| plan.seat_of(info.contact.id).is_none();
     // Its roles would stay with a peer on whom nobody new can call.
     let has_lapsed = |info: &PeerInfo| {
-        info.contact.address.is_none()
-            && plan.info_of(&info.contact.id.key).is_some_and(|it| it.contact.address.is_some())
+        info.contact.address.is_none() && plan.info_of(&info.contact.id.key).is_some_and(PeerInfo::is_server)
     };
     leader.age(cx) >= gap
         && is_time_for_upkeep(cx, leader, plan, upload)
@@ -152,7 +151,7 @@ pub(crate) fn guests_bring_quorum(cx: &Context, leader: &RoundLeader, plan: &Pla
         let keys = BTreeSet::from_iter(keys);
         voters.are_quorum(|voter| keys.contains(&voter.peer))
     };
-    let sums = |info: &PeerInfo| info.started.is_none() && info.contact.address.is_some() && is_seated(info);
+    let sums = |info: &PeerInfo| info.started.is_none() && info.is_server() && is_seated(info);
     leader.age(cx) > YOUNG
         && leader.register.guests() > 0
         && is_gathered(cx, leader, plan)
@@ -167,7 +166,7 @@ pub(crate) fn is_shut(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
     plan.servers.is_empty()
         && cx.me.address.is_none()
         && leader.age(cx) > YOUNG
-        && leader.believed_infos(cx, plan).iter().any(|info| info.contact.address.is_some())
+        && leader.believed_infos(cx, plan).iter().any(PeerInfo::is_server)
 }
 
 fn is_time_for_upkeep(cx: &Context, leader: &RoundLeader, plan: &Plan, upload: Duration) -> bool {
@@ -185,13 +184,14 @@ fn is_gathered(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
 
 /// Whether the roster of a round that waits for an anchor no longer says who is there, or how they stand.
 pub(crate) fn is_outdated(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
-    let others = || plan.roster.0.iter().map(|member| member.info.contact.id).filter(|&id| id != cx.me.id);
+    let others = || plan.trusted().map(|info| info.contact.id).filter(|&id| id != cx.me.id);
     let has_changed = |info: &PeerInfo| {
-        plan.info_of(&info.contact.id.key).is_none_or(|it| {
-            it.started != info.started
-                || it.contact.address != info.contact.address
-                || it.disk_failed && !info.disk_failed
-        })
+        !info.is_stranger()
+            && plan.info_of(&info.contact.id.key).is_none_or(|it| {
+                it.started != info.started
+                    || it.contact.address != info.contact.address
+                    || it.disk_failed && !info.disk_failed
+            })
     };
     leader.age(cx) > YOUNG
         && is_gathered(cx, leader, plan)
@@ -226,7 +226,8 @@ pub(crate) fn next_roster(
 ) -> Roster {
     let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.info.clone());
     let present = before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]);
-    let links = leader.register.links();
+    // Any stranger could deny that it reaches a hub, so an open run has none.
+    let links = if cx.charter.is_open() { Default::default() } else { leader.register.links() };
     let size = group_size(&cx.charter).min(hubs::largest_group(plan, &links));
     hubs::appoint(plan, &links, plan.roster.demoting(idle).succeed_in_groups_of(size, present, epoch))
 }

@@ -64,7 +64,7 @@ impl Peer {
             && !self.awaits_claim()
             && !log.suffice(|voter| has_forgotten(&round.plan, voter))
             && log.is_blocking(|peer| round.plan.info_of(peer).is_some())
-            && round.plan.elders().any(|info| info.started.is_some());
+            && round.plan.members().any(|info| info.started.is_some());
         let is_current = self.anchoring.is_current();
         if is_wanted
             && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, is_current)
@@ -177,7 +177,7 @@ impl Peer {
     /// Asks a peer for its anchors, if its newest is later than this one's.
     pub(super) fn ask_for_anchors(&mut self, whom: Contact, theirs: AnchorId) {
         let is_due = self.asked_anchors_at.is_none_or(|at| self.cx.now - at >= ASK_GAP);
-        if theirs > self.cx.anchors.id() && is_due && !self.has_refused(whom.id, theirs) {
+        if theirs > self.cx.anchors.id() && is_due && !self.has_refused(whom.id, theirs) && self.cx.trusts(whom.id) {
             self.asked_anchors_at = Some(self.cx.now);
             self.cx.send_anchoring(whom, AnchorMessage::Ask(self.cx.anchors.id()));
         }

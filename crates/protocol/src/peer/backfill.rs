@@ -33,7 +33,7 @@ impl Peer {
         let (cx, Some(round)) = (&mut self.cx, &self.round) else { return };
         let donor = self.filling.donor.or_else(|| {
             // It may be that nobody who can be dialled has them.
-            let follower = round.followers().choose(&mut cx.rng).filter(|_| cx.rng.random());
+            let follower = round.followers().choose(&mut cx.rng).filter(|it| cx.rng.random() && cx.trusts(it.id));
             follower.or_else(|| pick_donor(cx, self.replica.tip(), &round.plan))
         });
         self.filling = Filling { asked: donor.map(|it| (it, cx.now)), donor: None, due_at: cx.now + PATIENCE };

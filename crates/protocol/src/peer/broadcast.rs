@@ -41,8 +41,9 @@ impl Peer {
     fn send_copies(&mut self, papers: Papers, receivers: Vec<PeerId>, most: usize) {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
         let listed = |receiver| match plan.seat_of(receiver).map(|seat| plan.info(seat)) {
-            Some(info) => (info.contact, info.uplink),
-            None => (receiver.into(), BytesPerSecond(0)),
+            // Nobody would believe a stranger's copy, so it is as if it could not be dialled.
+            Some(info) if !info.is_stranger() => (info.contact, info.uplink),
+            _ => (receiver.into(), BytesPerSecond(0)),
         };
         let [in_a_hop, in_a_detour] = [HOP, DETOUR].map(|time| self.copies_in(time, &papers));
         let mut relayed: Vec<_> = receivers.into_iter().map(listed).collect();
@@ -52,6 +53,7 @@ impl Peer {
             relayed.extract_if(.., |(contact, _)| all_direct || undialable_direct && contact.address.is_none());
         let direct: Vec<_> = direct.map(|(contact, _)| (contact, Vec::new())).collect();
         for (receiver, pass_to) in branches(relayed, in_a_hop).into_iter().chain(direct).take(most) {
+            let receiver = plan.seat_of(receiver.id).map_or(receiver, |seat| plan.contact(seat));
             self.cx.send(receiver, Message::Papers(Papers { pass_to, ..papers.clone() }));
         }
     }

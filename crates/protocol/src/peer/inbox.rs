@@ -35,6 +35,14 @@ impl Peer {
             }
             _ => (from, message, payload),
         };
+        match self.cx.trusts(from) {
+            true => self.on_heard(from, message, payload),
+            false => self.on_strangers_message(from, message, payload),
+        }
+    }
+
+    /// Takes a message that its sender has the right to.
+    pub(super) fn on_heard(&mut self, from: PeerId, message: Message, payload: Option<Payload>) {
         // Gossip alone must not keep two peers talking.
         if !matches!(message, Message::Addresses(_) | Message::Untested(_)) {
             self.lobby.gossip.on_heard(&mut self.cx, from);
@@ -44,7 +52,7 @@ impl Peer {
 
     pub(super) fn on_message(&mut self, from: PeerId, message: Message, payload: Option<Payload>) {
         let cx = &mut self.cx;
-        if matches!(message, Message::Hail(_) | Message::Round(..)) {
+        if matches!(message, Message::Hail(_) | Message::Round(..)) && cx.trusts(from) {
             self.checkpoints.on_heard(cx, from);
         }
         match (message, payload) {

@@ -6,6 +6,7 @@ mod backfill;
 mod broadcast;
 pub(crate) mod finish;
 mod fork_choice;
+mod gate;
 mod inbox;
 mod job_texts;
 pub(crate) mod lender;
@@ -53,7 +54,7 @@ use crate::types::norm_memory::NormMemory;
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
-use crate::types::roster::{PeerInfo, Started};
+use crate::types::roster::{PeerInfo, Started, Stranger};
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::HEARTBEAT;
@@ -232,6 +233,7 @@ impl Peer {
                 self.cx.me.address = address;
                 self.cx.wake_soon();
             }
+            Event::Untested(peer, _) if !self.cx.trusts(peer) => {}
             Event::Untested(peer, address) => self.lobby.on_untested(&mut self.cx, peer, address),
             Event::Found(addresses) => {
                 self.lobby.on_found(&mut self.cx, &addresses, self.round.as_ref().map(|round| &*round.plan));
@@ -365,14 +367,16 @@ impl Peer {
         let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { file };
         let started =
             Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark, self.replica.tip()), file };
+        let disk_failed = self.checkpoints.has_disk_failed(cx)
+            || self.checkpoints.has_unreadable_file()
+            || self.anchoring.is_out_of_order(cx);
         PeerInfo {
             contact: cx.me,
             uplink: self.uplink.promised(cx),
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
-            disk_failed: self.checkpoints.has_disk_failed(cx)
-                || self.checkpoints.has_unreadable_file()
-                || self.anchoring.is_out_of_order(cx),
+            disk_failed: disk_failed && cx.stranger.is_none(),
             invitation: cx.invitation,
+            stranger: cx.stranger.map(|invitation| Stranger { invitation, has_defaulted: false }),
             wakes: cx.wakes,
             started: self.replica.is_held_back.then_some(started),
         }

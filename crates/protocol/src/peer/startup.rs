@@ -17,6 +17,7 @@ use crate::types::ids::{Epoch, PeerKey, RoundId};
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
+use crate::types::timing::SILENCE;
 use crate::wire::assurance::Assurance;
 use crate::wire::note::{Note, Wait};
 
@@ -130,6 +131,7 @@ impl Peer {
         let waits = self.hold_first_answer(is_cleared, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
+        let waits = if self.lacks_trusted_peer() { Some(Wait::Trusted) } else { waits };
         let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
@@ -144,6 +146,12 @@ impl Peer {
         if before.waits != waits {
             self.cx.note(Note::Waiting(waits));
         }
+    }
+
+    /// Whether it is a stranger with no round, and hears nobody who could begin one.
+    fn lacks_trusted_peer(&self) -> bool {
+        let (cx, is_there) = (&self.cx, |peer| self.cx.silence_of(peer) < SILENCE && self.cx.trusts(peer));
+        cx.stranger.is_some() && self.turnout().is_none() && !cx.heard_lately().any(is_there)
     }
 
     /// Whether voters who meet every quorum have confirmed the state with which it would first answer.
@@ -309,13 +317,14 @@ impl Peer {
     pub fn awaited(&self) -> Vec<PeerKey> {
         let (log, tip) = (&self.cx.anchors, self.replica.tip());
         let candidates = match self.replica.assurance.waits {
-            Some(Wait::Quorum { .. } | Wait::Voters { .. } | Wait::Unanchored { .. }) => {
+            Some(Wait::Quorum { .. } | Wait::Voters { .. } | Wait::Unanchored { .. } | Wait::Trusted) => {
                 BTreeSet::from_iter(log.voters().list().iter().map(|voter| &voter.peer))
             }
             Some(Wait::State { .. } | Wait::Backed { .. } | Wait::NewerState { .. }) => log.keepers(tip).collect(),
             _ => BTreeSet::new(),
         };
-        let is_absent = |peer: &PeerKey| self.round.as_ref().is_none_or(|round| is_away(&round.plan, peer));
+        let round = self.round.as_ref().filter(|_| self.replica.assurance.waits != Some(Wait::Trusted));
+        let is_absent = |peer: &PeerKey| round.is_none_or(|round| is_away(&round.plan, peer));
         candidates.into_iter().copied().filter(|peer| *peer != self.cx.me.id.key && is_absent(peer)).collect()
     }
 

@@ -67,10 +67,13 @@ impl Peer {
 
     pub(super) fn on_hail(&mut self, from: PeerId, hail: Hail) {
         let Standing { info, tip, anchor, held, round, .. } = &hail.standing;
-        if !info.is_own(from, self.cx.invitation_of(from)) {
+        if !self.cx.is_own(from, info) {
             return self.cx.refuse(Some(from), Refusal::Malformed);
         }
         self.lobby.on_hail(&mut self.cx, from, &hail);
+        if info.is_stranger() {
+            return self.on_strangers_hail(&hail);
+        }
         Witnesses::on_contact(&mut self.cx, info.contact);
         let mark = info.started.map_or(tip.epoch, |started| started.mark.max(tip.epoch));
         self.hearsay.hear(self.cx.anchors.newest(), mark);
@@ -103,20 +106,39 @@ impl Peer {
             self.lobby.greet(&mut self.cx, &hail.hints);
             self.lobby.on_referral(&self.cx, &hail.hints);
         }
-        if *held > self.replica.position().map(|seal| seal.rank()) || *held == Some(ours) && !self.replica.is_ready() {
-            self.exchange.suggest(&self.cx, info.contact);
-        }
+        self.try_as_donor(&hail.standing);
         // A round with no dialable member has nobody to introduce its guests, so any dialable peer is asked to.
         if let Some(leader) = self.leader_out_of_reach().filter(|_| info.contact.address.is_some()) {
             self.cx.send(info.contact, Message::Introduce(leader));
         }
     }
 
+    /// A stranger is answered, and may have chunks or know the way to a trusted peer. What it says of the run draws nobody.
+    fn on_strangers_hail(&mut self, hail: &Hail) {
+        let contact = hail.standing.info.contact;
+        if hail.answer {
+            self.hail(contact, false);
+        }
+        if self.turnout().is_none() {
+            self.lobby.greet(&mut self.cx, &hail.hints);
+        }
+        self.try_as_donor(&hail.standing);
+        if let Some(leader) = self.leader_out_of_reach().filter(|_| contact.address.is_some()) {
+            self.cx.send(contact, Message::Introduce(leader));
+        }
+    }
+
+    fn try_as_donor(&mut self, &Standing { held, ref info, .. }: &Standing) {
+        let lacks_tip = held == Some(self.replica.tip().rank()) && !self.replica.is_ready();
+        if held > self.replica.position().map(|seal| seal.rank()) || lacks_tip {
+            self.exchange.suggest(&self.cx, info.contact);
+        }
+    }
+
     /// Its leader, if it is a guest of a round in which nobody can be dialled, and has no connection to that peer.
     fn leader_out_of_reach(&self) -> Option<PeerId> {
         let round = self.round.as_ref().filter(|round| round.seat.is_none() && self.cx.me.address.is_none())?;
-        let is_hidden = || round.plan.roster.0.iter().all(|member| member.info.contact.address.is_none());
-        Some(round.leader()).filter(|&leader| self.cx.was_lost(leader) && is_hidden())
+        Some(round.leader()).filter(|&leader| self.cx.was_lost(leader) && round.plan.servers.is_empty())
     }
 
     pub(super) fn tell_waiting(&mut self) {

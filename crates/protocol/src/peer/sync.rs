@@ -53,7 +53,7 @@ pub(super) struct Desk {
 
 impl Peer {
     /// Whether `peer` is new to a settled round, and has another group than this peer's to turn to.
-    fn is_stranger(&self, peer: PeerId) -> bool {
+    fn is_outsider(&self, peer: PeerId) -> bool {
         let plan = self.round.as_ref().filter(|_| self.turnout().is_some()).map(|round| &round.plan);
         plan.is_some_and(|plan| {
             plan.term == 0 && plan.seat_of(peer).is_none() && plan.home_of(peer) != plan.home_of(self.cx.me.id)
@@ -61,8 +61,10 @@ impl Peer {
     }
 
     pub(super) fn is_too_busy_for(&self, peer: PeerId) -> bool {
-        self.desk.free_at > self.cx.now + PAPERS_QUEUE
-            || self.desk.given_until > self.cx.now + CHARITY_AHEAD && self.is_stranger(peer)
+        // Strangers cannot take the whole queue.
+        let queue = if self.cx.trusts(peer) { PAPERS_QUEUE } else { PAPERS_QUEUE / 2 };
+        self.desk.free_at > self.cx.now + queue
+            || self.desk.given_until > self.cx.now + CHARITY_AHEAD && self.is_outsider(peer)
     }
 
     /// Whether it may send what nobody waits for, and still have room for papers.
@@ -91,7 +93,7 @@ impl Peer {
         }
         let papers = Message::Papers(Papers { addresses: self.lobby.addresses(), ..self.papers(theirs) });
         let bytes = papers.encoded_len() as u64;
-        if bytes > BULKY_BYTES && self.is_stranger(from) {
+        if bytes > BULKY_BYTES && self.is_outsider(from) {
             self.desk.given_until = self.desk.given_until.max(self.cx.now) + CHARITY.time_for(bytes);
         }
         self.occupy_desk(bytes);
@@ -213,6 +215,7 @@ impl Peer {
         self.keeper.follow(self.cx.me.id.key, &self.replica.chain);
         if let Some((plan, age)) = plan {
             self.keeper.recall(&mut self.cx);
+            self.cx.strangers.on_new_round();
             let (id, fresh) = (plan.id, !self.desk.entered.contains(&plan.id));
             self.desk.entered.extend(fresh.then_some(id));
             self.desk.entered.drain(..self.desk.entered.len().saturating_sub(MAX_ENTERED));

@@ -13,6 +13,7 @@ use super::confirmations::Confirmations;
 use super::detour::Detours;
 use super::head_of_line::HeadOfLine;
 use super::lateness::Lateness;
+use super::strangers::Strangers;
 use super::stutter::Stutter;
 use super::witnesses::Witnesses;
 use crate::types::anchor::{AnchorLog, Resignations};
@@ -20,10 +21,11 @@ use crate::types::charter::Charter;
 use crate::types::ids::{Contact, InvitationId, PeerId, RoundId};
 use crate::types::keys::{Passes, Signer};
 use crate::types::payload::Payload;
+use crate::types::roster::PeerInfo;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{PATIENCE, SILENCE, work_patience};
 use crate::wire::action::{Action, JobId, Work};
-use crate::wire::message::{AnchorMessage, Message, RoundMessage};
+use crate::wire::message::{AnchorMessage, Label, Message, RoundMessage};
 use crate::wire::note::{Note, Refusal};
 use crate::wire::start::Start;
 
@@ -75,6 +77,9 @@ pub(crate) struct Context {
     pub passes: Arc<dyn Passes>,
     /// This peer's, if it may vote.
     pub invitation: Option<InvitationId>,
+    /// The same, if it is a stranger in an open run.
+    pub stranger: Option<InvitationId>,
+    pub strangers: Strangers,
     /// What is final. Only the peer itself adds to this.
     pub anchors: AnchorLog,
     /// Which of the voters have given up their places.
@@ -104,6 +109,9 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(start: &Start, now: Time) -> Self {
+        let (key, pass) = (&start.id.key, start.passes.own());
+        let invitation = start.passes.invitation(key, &pass);
+        let is_stranger = start.charter.is_open() && invitation.is_none();
         Self {
             charter: start.charter.clone(),
             shards: start.charter.shards().into(),
@@ -111,7 +119,9 @@ impl Context {
             me: Contact { id: start.id, address: None },
             signer: start.signer.clone(),
             passes: start.passes.clone(),
-            invitation: start.passes.invitation(&start.id.key, &start.passes.own()),
+            invitation,
+            stranger: is_stranger.then(|| start.passes.member(key, &pass).unwrap_or(InvitationId(0))),
+            strangers: Strangers::default(),
             anchors: AnchorLog::new(&start.charter, start.organiser),
             resignations: Resignations::default(),
             witnesses: Witnesses::default(),
@@ -294,6 +304,26 @@ impl Context {
         self.detours.invitation_of(peer).or_else(|| self.passes.admitted_with(&peer.key))
     }
 
+    /// Whether a peer that is in touch may have roles, and is believed. Only an open run has any that is not.
+    pub fn trusts(&self, peer: PeerId) -> bool {
+        match peer == self.me.id {
+            _ if !self.charter.is_open() => true,
+            true => self.stranger.is_none(),
+            false => self.detours.has_vote(peer) || self.passes.admitted_with_vote(&peer.key),
+        }
+    }
+
+    /// Whether `sender` may say this of itself. Roles are shared out by invitation, so it must not name another's.
+    pub fn is_own(&self, sender: PeerId, info: &PeerInfo) -> bool {
+        let proved = self.invitation_of(sender).filter(|_| sender != self.me.id);
+        let is_true = |claimed| proved.is_none_or(|proved| proved == claimed);
+        let has_its_tier = match info.stranger {
+            Some(it) => self.charter.is_open() && is_true(it.invitation) && !it.has_defaulted,
+            None => self.trusts(sender) && info.invitation.is_none_or(is_true),
+        };
+        info.contact.id == sender && info.is_well_formed() && has_its_tier
+    }
+
     /// How long it is since any byte came from `peer`.
     pub fn silence_of(&self, peer: PeerId) -> Duration {
         self.since(self.signs.get(&peer).map(|signs| signs.heard).unwrap_or_default())
@@ -331,6 +361,12 @@ impl Context {
             if to.address.is_some() && !matches!(message, Message::Request(_)) {
                 signs.dialled = Some(self.now);
             }
+        }
+        if let (Message::Chunk(_, Label::Piece { .. }), Some(chunk)) = (&message, &payload)
+            && !self.trusts(to.id)
+            && let Some(invitation) = self.invitation_of(to.id)
+        {
+            self.strangers.of(invitation).served_bytes += chunk.bytes();
         }
         if self.detours.lead_to(to.id) {
             return Detours::send(self, to.id, &message, payload);

@@ -7,5 +7,6 @@ pub(crate) mod head_of_line;
 mod lateness;
 pub(crate) mod recent_rounds;
 pub(crate) mod report_timer;
+pub(crate) mod strangers;
 pub(crate) mod stutter;
 pub(crate) mod witnesses;

@@ -62,13 +62,13 @@ pub struct Plan {
     pub swarm_owners: Vec<Seat>,
     /// The same line, but long enough for owners that run the optimizer.
     pub keeper_line: Vec<Seat>,
-    /// Those who can be dialled.
+    /// Those who can be dialled, but for strangers.
     pub servers: Vec<Seat>,
     /// Where they listen.
     pub addresses: BTreeSet<SocketAddr>,
     /// The median of the uplinks that have been measured, or zero.
     pub median_uplink: BytesPerSecond,
-    /// Whether it has a member that has not just started. Otherwise the round waits for an anchor.
+    /// Whether it has a trusted member that has not just started. Otherwise the round waits for an anchor.
     pub is_running: bool,
     /// Each peer's newest life: the dialable first, then those who may vote, then the longest in the roster.
     elders: Vec<Seat>,
@@ -114,10 +114,10 @@ impl Plan {
         let mut swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
         let keeper_line = swarm_owners.iter().copied().take(owners.max(MAX_KEEPERS)).collect();
         swarm_owners.truncate(owners);
-        let address = |seat: &Seat| roster.0[seat.0 as usize].info.contact.address;
+        let address = |seat: &Seat| Some(&roster.0[seat.0 as usize].info).filter(|it| it.is_server())?.contact.address;
         let addresses = everyone.iter().filter_map(address).collect();
         let servers = everyone.iter().copied().filter(|seat| address(seat).is_some()).collect();
-        let is_running = roster.0.iter().any(|member| member.info.started.is_none());
+        let is_running = roster.0.iter().any(|member| member.info.started.is_none() && !member.info.is_stranger());
         let elders = elders(&roster, everyone);
         let seniority = elders.iter().map(|seat| roster.0[seat.0 as usize].info.contact.id.key).zip(0..).collect();
         let mut uplinks = Vec::from_iter(roster.0.iter().map(|member| member.info.uplink).filter(|it| it.0 > 0));
@@ -140,9 +140,19 @@ impl Plan {
         }
     }
 
-    /// The members, each once, in the order in which they are asked to vote and to hold checkpoints.
+    /// The trusted members, each once, in the order in which they are asked to vote and to hold checkpoints.
     pub(crate) fn elders(&self) -> impl Iterator<Item = &PeerInfo> {
+        self.members().filter(|info| !info.is_stranger())
+    }
+
+    /// The same with the strangers.
+    pub(crate) fn members(&self) -> impl Iterator<Item = &PeerInfo> {
         self.elders.iter().map(|&seat| self.info(seat))
+    }
+
+    /// Those who may have roles, by their seats. Only an open run has others.
+    pub(crate) fn trusted(&self) -> impl Iterator<Item = &PeerInfo> {
+        self.roster.0.iter().map(|member| &member.info).filter(|info| !info.is_stranger())
     }
 
     /// Those of `peers` who are members, in that order.
@@ -195,9 +205,9 @@ impl Plan {
         self.roster.0[seat.0 as usize].is_hub
     }
 
-    /// Whether every member of its group can reach whoever has this seat.
+    /// Whether whoever has this seat is trusted, and every member of its group can reach it.
     pub(crate) fn serves_group(&self, seat: Seat) -> bool {
-        self.contact(seat).address.is_some() || self.is_hub(seat)
+        self.info(seat).is_server() || self.is_hub(seat)
     }
 
     /// The least uplink that counts as strong in a group: half of the best that all its members can reach.
@@ -224,7 +234,7 @@ impl Plan {
         self.deciders.iter().map(|&seat| self.contact(seat).id).collect()
     }
 
-    /// Everyone in the roster who can be dialled.
+    /// The [`servers`](Self::servers).
     pub fn dialable(&self) -> impl Iterator<Item = &PeerInfo> {
         self.servers.iter().map(|&seat| self.info(seat))
     }
@@ -286,16 +296,16 @@ pub fn distance(peer: PeerId, key: Hash) -> u64 {
     Hash(peer.key.0).prefix() ^ key.prefix()
 }
 
-/// The dialable peers among `seats`, of whom `count` are wanted: the closest to `key` first, and strong ones before weak
+/// The trusted, dialable peers among `seats`, of whom `count` are wanted: the closest to `key` first, and strong ones before weak
 /// ones. If none can be dialled, one that cannot: it serves itself at least.
 ///
 /// A peer is strong if its uplink is at least half that of the fastest few. The very fastest is not the measure, since
 /// one outlier would then make everyone else weak.
 fn closest_strong(roster: &Roster, seats: &[Seat], key: Hash, count: usize) -> Vec<Seat> {
     let info = |seat: Seat| &roster.0[seat.0 as usize].info;
-    let mut dialable: Vec<Seat> = seats.iter().copied().filter(|&seat| info(seat).contact.address.is_some()).collect();
+    let mut dialable: Vec<Seat> = seats.iter().copied().filter(|&seat| info(seat).is_server()).collect();
     if dialable.is_empty() {
-        return seats.iter().copied().take(1).collect();
+        return seats.iter().copied().min_by_key(|&seat| info(seat).is_stranger()).into_iter().collect();
     }
     dialable.sort_by_key(|&seat| std::cmp::Reverse(info(seat).uplink));
     let bar = info(dialable[(dialable.len() / 8).min(2 * count)]).uplink.0 / 2;

@@ -31,7 +31,8 @@ pub(crate) fn group_size(charter: &Charter) -> usize {
 }
 
 /// What a peer says of itself.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "PackedInfo<Vec<Checkpoint>>")]
 pub struct PeerInfo {
     /// Who it is, and where it can be dialled.
     pub contact: Contact,
@@ -43,10 +44,59 @@ pub struct PeerInfo {
     pub disk_failed: bool,
     /// Its invitation, if that may vote.
     pub invitation: Option<InvitationId>,
+    /// In its place, if that may not vote and the run is open.
+    pub stranger: Option<Stranger>,
     /// How often it has woken in this life. With its id, this shows that a roster was made since it last slept.
     pub wakes: u32,
     /// Until it may go on after a start, what its disk says.
     pub started: Option<Started>,
+}
+
+/// See [`PeerInfo::stranger`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stranger {
+    /// It has one seat, however many machines it has.
+    pub invitation: InvitationId,
+    /// Whether the last round waited in vain for its samples. Only its group's leader says that.
+    pub has_defaulted: bool,
+}
+
+/// [`PeerInfo`] as it is encoded. Its flags share the byte that the first had to itself, so stored seals keep their bytes.
+#[derive(Serialize, Deserialize)]
+struct PackedInfo<C> {
+    contact: Contact,
+    uplink: BytesPerSecond,
+    checkpoints: C,
+    flags: u8,
+    invitation: Option<InvitationId>,
+    wakes: u32,
+    started: Option<Started>,
+}
+
+/// A stranger's disk holds nothing for others, so for a stranger this says that it has defaulted.
+const HAS_FAILED: u8 = 1;
+const IS_STRANGER: u8 = 1 << 1;
+
+impl Serialize for PeerInfo {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let &Self { contact, uplink, ref checkpoints, disk_failed, invitation, stranger, wakes, started } = self;
+        let flags =
+            [(stranger.map_or(disk_failed, |it| it.has_defaulted), HAS_FAILED), (stranger.is_some(), IS_STRANGER)];
+        let flags = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).sum();
+        let invitation = stranger.map(|it| it.invitation).or(invitation);
+        PackedInfo { contact, uplink, checkpoints, flags, invitation, wakes, started }.serialize(serializer)
+    }
+}
+
+impl From<PackedInfo<Vec<Checkpoint>>> for PeerInfo {
+    fn from(packed: PackedInfo<Vec<Checkpoint>>) -> Self {
+        let PackedInfo { contact, uplink, checkpoints, flags, mut invitation, wakes, started } = packed;
+        let has = |flag| flags & flag != 0;
+        let stranger = invitation.take_if(|_| has(IS_STRANGER));
+        let stranger = stranger.map(|invitation| Stranger { invitation, has_defaulted: has(HAS_FAILED) });
+        let disk_failed = has(HAS_FAILED) && stranger.is_none();
+        Self { contact, uplink, checkpoints, disk_failed, invitation, stranger, wakes, started }
+    }
 }
 
 /// See [`PeerInfo::started`].
@@ -92,15 +142,19 @@ impl PeerInfo {
         self.started.is_some_and(|started| started.file == Some(FileId::UNREAD))
     }
 
-    /// Whether `sender` may say this of itself. Roles are shared out by invitation, so it must not name another's.
-    pub(crate) fn is_own(&self, sender: PeerId, proved: Option<InvitationId>) -> bool {
-        let is_false = |claimed| proved.is_some_and(|proved| proved != claimed);
-        self.contact.id == sender && self.is_well_formed() && !self.invitation.is_some_and(is_false)
+    /// Whether it has no role, and its word counts only for its own gradient.
+    pub fn is_stranger(&self) -> bool {
+        self.stranger.is_some()
+    }
+
+    /// Whether it can be dialled, and so have any role.
+    pub(crate) fn is_server(&self) -> bool {
+        self.contact.address.is_some() && !self.is_stranger()
     }
 
     /// Orders peers by the work that they can take on.
-    fn strength(&self) -> (bool, BytesPerSecond) {
-        (self.contact.address.is_some(), self.uplink)
+    fn strength(&self) -> ([bool; 3], BytesPerSecond) {
+        ([self.is_server(), !self.is_stranger(), self.contact.address.is_some()], self.uplink)
     }
 }
 
@@ -191,9 +245,8 @@ impl Roster {
     /// one in size, and little in capacity.
     pub fn succeed_in_groups_of(&self, size: usize, present: impl IntoIterator<Item = PeerInfo>, epoch: Epoch) -> Self {
         let before: BTreeMap<PeerId, &Member> = self.0.iter().map(|member| (member.info.contact.id, member)).collect();
-        let unique: BTreeMap<PeerId, PeerInfo> = present.into_iter().map(|info| (info.contact.id, info)).collect();
-        let mut infos: Vec<PeerInfo> = unique.into_values().take(MAX_ROSTER).collect();
-        let dialable = infos.iter().filter(|info| info.contact.address.is_some()).count();
+        let mut infos = self.seatable(present);
+        let dialable = infos.iter().filter(|info| info.is_server()).count();
         let groups = ((infos.len() + size / 2) / size).min(dialable / DIALABLE_PER_GROUP).max(1);
         infos.sort_by_key(|info| std::cmp::Reverse(info.strength()));
 
@@ -238,6 +291,24 @@ impl Roster {
         Self(members.into())
     }
 
+    /// The newest peer info of each who is `present`. A stranger's invitation has one seat, which stays with its key.
+    fn seatable(&self, present: impl IntoIterator<Item = PeerInfo>) -> Vec<PeerInfo> {
+        let seated = BTreeSet::from_iter(self.0.iter().map(|member| member.info.contact.id.key));
+        let is_seated = |info: &PeerInfo| seated.contains(&info.contact.id.key);
+        let (mut trusted, mut strangers) = (BTreeMap::new(), BTreeMap::new());
+        for info in present {
+            match info.stranger.map(|it| it.invitation) {
+                None => _ = trusted.insert(info.contact.id, info),
+                Some(it) if strangers.get(&it).is_some_and(is_seated) && !is_seated(&info) => {}
+                Some(it) => _ = strangers.insert(it, info),
+            }
+        }
+        // One key may have shown the passes of two invitations.
+        let mut others = BTreeMap::from_iter(strangers.into_values().map(|info| (info.contact.id, info)));
+        others.retain(|id, _| !trusted.contains_key(id));
+        trusted.into_values().chain(others.into_values()).take(MAX_ROSTER).collect()
+    }
+
     pub(crate) fn is_well_formed(&self) -> bool {
         let groups: BTreeSet<u32> = self.0.iter().map(|member| member.group).collect();
         (1..=MAX_ROSTER).contains(&self.0.len())
@@ -247,7 +318,7 @@ impl Roster {
     }
 }
 
-/// Cuts peer infos, sorted strongest first, where dialability changes or the uplink falls below half of the tier's best.
+/// Cuts peer infos, sorted strongest first, where dialability or trust changes or the uplink falls below half of the tier's best.
 fn tiers(mut infos: &[PeerInfo]) -> impl Iterator<Item = &[PeerInfo]> {
     std::iter::from_fn(move || {
         let (dialable, best) = infos.first()?.strength();

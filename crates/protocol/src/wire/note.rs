@@ -121,6 +121,8 @@ pub enum Wait {
         /// The mark.
         epoch: Epoch,
     },
+    /// It is a stranger in an open run, and no trusted peer is in reach.
+    Trusted,
 }
 
 /// One piece of news.

@@ -18,9 +18,9 @@ const PEERS: usize = 12;
 const MEMBER: usize = 5;
 const BALLOT: Ballot = Ballot(1000);
 
-struct Attack {
-    swarm: Swarm,
-    victims: Vec<usize>,
+pub struct Attack {
+    pub swarm: Swarm,
+    pub victims: Vec<usize>,
 }
 
 impl Attack {
@@ -44,7 +44,7 @@ impl Attack {
         self.victims.iter().for_each(|&to| self.swarm.inject(letter(MEMBER, to, message.clone())));
     }
 
-    fn voters(&self) -> &Voters {
+    pub fn voters(&self) -> &Voters {
         self.swarm.peer(0).anchors().voters()
     }
 
@@ -86,7 +86,7 @@ impl Attack {
     }
 
     /// Tries to leave only the `kept` as voters.
-    fn hand_over(&mut self, term: u32, kept: &[usize]) {
+    pub fn hand_over(&mut self, term: u32, kept: &[usize]) {
         let round = self.change_view(term, kept);
         self.hand_over_in(round, kept);
     }

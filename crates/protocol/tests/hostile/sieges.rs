@@ -21,8 +21,8 @@ use crate::swarm::{Letter, PEERS, Swarm, charter, id, uniform};
 use crate::{RECOVERY, edited, letter, settled};
 
 /// Enough peers that the deciders are a minority of the voters.
-const CROWD: usize = 12;
-const MEMBER: usize = 5;
+pub const CROWD: usize = 12;
+pub const MEMBER: usize = 5;
 const POISON: f32 = 666.0;
 const MINUTE: Duration = Duration::from_secs(60);
 const FOR_GOOD: Duration = Duration::from_secs(100_000);
@@ -142,7 +142,7 @@ fn a_member_that_sends_a_roll_of_others_infos_cannot_replace_the_weights() {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Forgery {
+pub enum Forgery {
     /// The update is served, and does not lead to the state.
     WrongState,
     /// The update is served and leads to the state, but is far over the limit.
@@ -166,7 +166,7 @@ impl Passes for NoVote {
     }
 }
 
-struct Siege {
+pub struct Siege {
     swarm: Swarm,
     /// In which the member is the only decider.
     roster: Roster,
@@ -205,12 +205,16 @@ impl Siege {
         wait(&mut swarm, ms(100));
         assert_eq!(swarm.peer(0).anchors().voters().get(&id(MEMBER).key).is_none(), voteless.contains(&MEMBER));
         prelude(&mut swarm);
+        Self::of(swarm)
+    }
+
+    pub fn of(mut swarm: Swarm) -> Self {
         swarm.freeze(MEMBER, FOR_GOOD);
         Self { roster: ruled_by(MEMBER, &swarm.peer(0).snapshot().tip), swarm, term: 0 }
     }
 
     /// As if the member were always the only leader in line, and did nothing.
-    fn stop_anchors(&mut self) {
+    pub fn stop_anchors(&mut self) {
         self.swarm.tamper = Box::new(|sent| Some(sent).filter(|sent| !is_vote(sent)));
     }
 
@@ -266,7 +270,7 @@ impl Siege {
     }
 
     /// Gives each peer some sound steps on a branch of its own.
-    fn scatter(&mut self) {
+    pub fn scatter(&mut self) {
         for to in (0..6).flat_map(|_| victims()) {
             let closed = self.swarm.peer(to).snapshot().tip.closed + 1;
             let body = self.lure(to, closed as f32, right_value(closed));
@@ -278,7 +282,7 @@ impl Siege {
     }
 
     /// Whether anybody adopts its weights within a minute. It says that it holds them, and that it has no guard.
-    fn succeeds(&mut self, forgery: Forgery) -> bool {
+    pub fn succeeds(&mut self, forgery: Forgery) -> bool {
         const HUGE: f32 = 1e6;
         let (mut forged, end) = ([None::<(Hash, Option<f32>, f32)>; CROWD], self.swarm.now + MINUTE);
         while self.swarm.now < end {

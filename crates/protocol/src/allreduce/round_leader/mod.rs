@@ -216,7 +216,7 @@ impl RoundLeader {
 
     pub fn on_tally(&mut self, cx: &mut Context, plan: &Plan, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
         let Tally { info, may_own, holding, mut group } = tally;
-        if !info.is_own(from, cx.invitation_of(from)) || !group.as_ref().is_none_or(is_well_formed) {
+        if !cx.is_own(from, &info) || !group.as_ref().is_none_or(is_well_formed) {
             return cx.refuse(Some(from), Refusal::Malformed);
         }
         self.tenure.on_report(seat);

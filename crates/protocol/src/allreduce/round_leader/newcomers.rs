@@ -78,12 +78,11 @@ impl Newcomers {
     }
 }
 
-/// Whether a peer info has an address, and the roster has none for that life of its peer.
+/// Whether a peer info has an address that could bring it roles, and the roster has none for that life of its peer.
 fn is_new(plan: &Plan, info: &PeerInfo) -> bool {
-    info.contact.address.is_some()
-        && plan.seat_of(info.contact.id).is_none_or(|seat| plan.contact(seat).address.is_none())
+    info.is_server() && plan.seat_of(info.contact.id).is_none_or(|seat| plan.contact(seat).address.is_none())
 }
 
 fn is_heard(cx: &Context, info: &PeerInfo) -> bool {
-    cx.has_heard_lately(info.contact.id) && info.is_own(info.contact.id, cx.invitation_of(info.contact.id))
+    cx.has_heard_lately(info.contact.id) && cx.is_own(info.contact.id, info)
 }

@@ -1,6 +1,6 @@
 //! Who is present in a round, as the groups' proposers report it: the makings of the next roster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::runtime::context::Context;
@@ -106,8 +106,11 @@ impl Register {
         self.rolls.values().map(|(_, roll)| roll.len()).sum()
     }
 
+    /// A stranger counts once, in however many groups it has machines.
     pub fn guests(&self) -> usize {
-        self.lines().filter(|(_, seated)| !seated).count()
+        let mut strangers = BTreeSet::new();
+        let guests = self.lines().filter(|(_, seated)| !seated);
+        guests.filter(|(info, _)| info.stranger.is_none_or(|it| strangers.insert(it.invitation))).count()
     }
 }
 

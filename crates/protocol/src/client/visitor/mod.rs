@@ -138,6 +138,9 @@ impl Visitor {
             Event::Listed(addresses) => self.survey.add_addresses(addresses),
             Event::Lost(peer) => self.survey.on_lost(peer),
             Event::Heard(peer) => self.survey.on_heard(peer),
+            Event::Received { from, message, .. } if self.survey.is_stranger(from) => {
+                self.survey.on_strangers_message(from, message);
+            }
             Event::Received { from, message, payload } if self.survey.is_in_touch(from) => {
                 self.survey.on_heard(from);
                 if let Err(reason) = self.on_message(from, message, payload) {

@@ -72,7 +72,8 @@ pub(crate) struct Lobby {
     book: AddressBook,
     pub gossip: Gossip,
     callers: BTreeMap<PeerId, Caller>,
-    turns: Turns,
+    /// Those of trusted callers, and those of strangers.
+    turns: [Turns; 2],
     search: Option<Search>,
     has_met: bool,
     has_joined: bool,
@@ -88,7 +89,7 @@ impl Lobby {
             book: AddressBook::new(cx.now, cx.me.id.incarnation, addresses),
             gossip: Gossip::default(),
             callers: BTreeMap::new(),
-            turns: Turns::default(),
+            turns: Default::default(),
             search: None,
             has_met: false,
             has_joined: false,
@@ -127,12 +128,13 @@ impl Lobby {
 
     pub fn on_hail(&mut self, cx: &mut Context, from: PeerId, hail: &Hail) {
         let Standing { info, tip, held, round, .. } = &hail.standing;
-        self.has_met = true;
-        self.search.iter_mut().for_each(|search| search.in_crowd |= hail.busy || hail.turn_in > Millis::default());
-        self.book.add_contact(cx.now, info.contact);
-        if round.is_some() {
+        if !info.is_stranger() {
+            self.has_met = true;
+            self.search.iter_mut().for_each(|search| search.in_crowd |= hail.busy || hail.turn_in > Millis::default());
+            self.book.add_contact(cx.now, info.contact);
             // The sender may be gone before it has said more.
-            hail.hints.iter().take(HINTS).for_each(|&hint| self.book.add(cx.now, hint, None));
+            let hints = hail.hints.iter().take(HINTS).filter(|_| round.is_some());
+            hints.for_each(|&hint| self.book.add(cx.now, hint, None));
         }
         let known = self.callers.remove(&from);
         let before = known.as_ref().and_then(|caller| caller.enlisted);
@@ -143,7 +145,7 @@ impl Lobby {
                 turn if !hail.answer => turn.unwrap_or(cx.now),
                 // Those who have yet to enlist go first.
                 _ if hail.enlist => cx.now + Turns::time_for(self.callers.len()),
-                _ => self.turns.take(cx.now, self.callers.len()),
+                _ => self.turns[usize::from(info.is_stranger())].take(cx.now, self.callers.len()),
             };
             let wait = hail.turn_in.get().min(LONGEST_WAIT);
             let our_turn = cx.now + wait;
@@ -171,7 +173,7 @@ impl Lobby {
     }
 
     pub fn has_callers(&self) -> bool {
-        !self.callers.is_empty()
+        self.callers.values().any(|caller| !caller.info.is_stranger())
     }
 
     /// How long `peer` should wait before it enlists here.
@@ -200,10 +202,11 @@ impl Lobby {
         addresses.iter().take(MAX_TOLD).for_each(|&address| self.book.add_if_new(Time::default(), address));
     }
 
-    /// The closest peer to the key that could change view on `tip`, this one included.
+    /// The closest peer to the key that could change view on `tip`, this one included. With none, it is this one in any case.
     fn leader(&self, cx: &Context, tip: Rank) -> Contact {
-        let callers = self.callers.values().filter(|caller| caller.tip == tip).map(|caller| caller.info.contact);
-        let dialable = callers.chain([cx.me]).filter(|contact| contact.address.is_some());
+        let callers = self.callers.values().filter(|caller| caller.tip == tip && !caller.info.is_stranger());
+        let trusted = callers.map(|caller| caller.info.contact).chain(cx.stranger.is_none().then_some(cx.me));
+        let dialable = trusted.filter(|contact| contact.address.is_some());
         dialable.min_by_key(|contact| distance(contact.id, self.key)).unwrap_or(cx.me)
     }
 
@@ -214,7 +217,9 @@ impl Lobby {
                 let leaders = &plan.groups[plan.home_of(asker) as usize].leaders;
                 leaders.iter().filter_map(|&seat| plan.contact(seat).address).take(HINTS).collect()
             }
-            None => self.leader(cx, tip).address.into_iter().collect(),
+            None => Vec::from_iter(
+                self.leader(cx, tip).address.filter(|&it| cx.stranger.is_none() || Some(it) != cx.me.address),
+            ),
         }
     }
 

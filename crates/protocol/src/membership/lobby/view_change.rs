@@ -149,7 +149,7 @@ impl Lobby {
         let leading = cx.since(search.leader.get_or_insert((leader, cx.now)).1);
 
         let enlisted = self.callers.values().filter(|caller| caller.tip == standing.tip && caller.is_enlisted(cx));
-        let patience = match enlisted.clone().next() {
+        let patience = match enlisted.clone().find(|caller| !caller.info.is_stranger()) {
             Some(_) => QUIET,
             None if !self.book.has_other_than(cx.me.address) => QUIET,
             None if cx.charter.clauses.rendezvous => ALONE_AFTER_RENDEZVOUS,
@@ -157,7 +157,8 @@ impl Lobby {
         };
         let longest = 5 * QUIET + Turns::time_for(self.callers.len());
         let settled = leading >= QUIET && (cx.since(search.stirred) >= QUIET || leading >= longest);
-        if leader.id == cx.me.id && able && settled && !hopeful && cx.since(search.since) >= patience {
+        let leads = leader.id == cx.me.id && cx.stranger.is_none();
+        if leads && able && settled && !hopeful && cx.since(search.since) >= patience {
             return Some(enlisted.map(|caller| caller.info.clone()).chain([standing.info.clone()]).collect());
         }
         self.search = Some(search);

@@ -16,6 +16,7 @@ const MAX_AGE: Duration = SILENCE;
 /// Another peer's clock is taken to run no slower than this, beside this peer's.
 const SLOWEST_CLOCK: f64 = 0.999;
 /// A peer keeps track of no more others than this because they ask for it, and of a quarter as many for one invitation.
+/// Strangers may fill only half of those places.
 const MAX_PAIRS: usize = 512;
 
 /// What outlasts a detour, for far longer than any envelope is believed.
@@ -51,6 +52,7 @@ pub(super) struct Detour {
     id: u64,
     pub carrier: Contact,
     pub invitation: InvitationId,
+    pub has_vote: bool,
     pub opened_at: Time,
     pub ping_at: Time,
     /// How many messages have gone each way.
@@ -190,8 +192,11 @@ impl Detours {
     fn open<'a>(cx: &'a mut Context, carrier: Contact, body: &EnvelopeBody, pass: &[u8]) -> Option<&'a mut Pair> {
         let (peer, now, pairs) = (body.from, cx.now, &cx.detours.pairs);
         let invitation = cx.passes.member(&peer.key, pass)?;
+        let has_vote = cx.charter.is_open() && cx.passes.invitation(&peer.key, pass).is_some();
         let alike = pairs.values().filter(|pair| pair.invitation == Some(invitation)).count();
-        if !pairs.contains_key(&peer) && (pairs.len() >= MAX_PAIRS || alike >= MAX_PAIRS / 4) {
+        let (most, most_alike) =
+            if cx.charter.is_open() && !has_vote { (MAX_PAIRS / 2, 2) } else { (MAX_PAIRS, MAX_PAIRS / 4) };
+        if !pairs.contains_key(&peer) && (pairs.len() >= most || alike >= most_alike) {
             return None;
         }
         // A key has one life at a time, here as on connections. The life is only its own word.
@@ -205,8 +210,17 @@ impl Detours {
         cx.detours.interrupted.push(peer);
         let (id, clock) = (body.detour, (body.sent, now));
         let pair = cx.detours.pairs.entry(peer).or_default();
-        pair.detour =
-            Some(Detour { id, carrier, invitation, opened_at: now, ping_at: now, sent: 0, received: 0, clock });
+        pair.detour = Some(Detour {
+            id,
+            carrier,
+            invitation,
+            has_vote,
+            opened_at: now,
+            ping_at: now,
+            sent: 0,
+            received: 0,
+            clock,
+        });
         (pair.is_broken, pair.invitation, pair.used_at) = (true, Some(invitation), now);
         Some(pair)
     }

@@ -66,6 +66,11 @@ impl Detours {
         self.to(peer).map(|detour| detour.invitation)
     }
 
+    /// Whether that may vote. It is known only in an open run.
+    pub fn has_vote(&self, peer: PeerId) -> bool {
+        self.to(peer).is_some_and(|detour| detour.has_vote)
+    }
+
     pub fn on_taken(&mut self, by: PeerId, running_bytes: u64) {
         self.hops.on_taken(by, running_bytes);
     }
@@ -210,7 +215,7 @@ fn dialable(plan: &Plan, peer: PeerId) -> Option<Contact> {
 /// A member that answers this peer directly: at first one of the strongest, and after that each in its turn.
 fn choose_carrier(cx: &Context, plan: &Plan, peer: PeerId, probes: u64) -> Option<Contact> {
     let is_fit = |id| id != peer && id != cx.me.id && cx.is_answering(id, PROBE_AFTER) && !cx.detours.lead_to(id);
-    let mut infos = Vec::from_iter(plan.roster.0.iter().map(|it| &it.info).filter(|info| is_fit(info.contact.id)));
+    let mut infos = Vec::from_iter(plan.trusted().filter(|info| is_fit(info.contact.id)));
     infos.sort_by_key(|info| Reverse(info.uplink));
     let best = infos.first()?.uplink.0;
     let strong = infos.iter().take_while(|info| info.uplink.0 >= best / 2).count() as u64;
