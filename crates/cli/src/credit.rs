@@ -8,7 +8,10 @@ use std::process::ExitCode;
 use clap::Args;
 use html_escape::encode_text;
 use indicatif::HumanCount;
+use serde::Serialize;
+use serde_json::{Value, json};
 use swarmstep_node::audit::Audit;
+use swarmstep_organiser::Job;
 
 use crate::{Failure, print, sheet};
 
@@ -27,6 +30,7 @@ pub struct Command {
 }
 
 /// All of one volunteer's machines, or one machine whose volunteer the folder does not know.
+#[derive(Serialize)]
 struct Credit {
     name: String,
     samples: u64,
@@ -37,21 +41,9 @@ struct Credit {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let audit = Audit::of(&self.folder)?;
-        let (credits, (seen, closed)) = (credits(&audit), audit.epochs_seen_and_closed());
+        let (credits, summary) = (credits(&audit), summary(&audit));
         let cells = |it: &Credit| [it.name.clone(), it.samples.to_string(), it.share.clone(), it.machines.to_string()];
         let rows = || [HEADER.map(String::from)].into_iter().chain(credits.iter().map(cells));
-        let samples = HumanCount(credits.iter().map(|it| it.samples).sum());
-        let mut summary = format!("{samples} samples in {} epochs.", HumanCount(seen));
-        if seen < closed {
-            let missed = HumanCount(closed - seen);
-            summary += &format!(" The run's other {missed} are not counted, as this peer has no seals for them");
-            summary += &match audit.epochs_unknown() {
-                0 => ".".into(),
-                unknown => {
-                    format!(", or for {} cannot tell whether the run kept those that it has.", HumanCount(unknown))
-                }
-            };
-        }
         if let Some(file) = &self.csv {
             sheet::write_report(file, &sheet::encode(b',', rows().map(Vec::from)))?;
         }
@@ -66,6 +58,33 @@ impl Command {
         eprintln!("{summary}");
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// For a public page or a model's card. It has names and sums, and nothing of any peer's place.
+pub fn to_publish(audit: &Audit) -> Value {
+    let credits = credits(audit);
+    if let Some(Credit { name, .. }) = credits.iter().find(|it| it.name.contains('@')) {
+        eprintln!("Note: volunteers are credited by the names on their invitations, and {name} looks like an address.");
+    }
+    let tokens_per_row = Job::of(&audit.charter).tokens_per_row();
+    json!({ "summary": summary(audit), "volunteers": credits, "tokens_per_row": tokens_per_row })
+}
+
+fn summary(audit: &Audit) -> String {
+    let (seen, closed) = audit.epochs_seen_and_closed();
+    let samples = HumanCount(audit.totals().values().map(|it| it.0).sum());
+    let mut summary = format!("{samples} samples in {} epochs.", HumanCount(seen));
+    if seen < closed {
+        let missed = HumanCount(closed - seen);
+        summary += &format!(" The run's other {missed} are not counted, as this peer has no seals for them");
+        summary += &match audit.epochs_unknown() {
+            0 => ".".into(),
+            unknown => {
+                format!(", or for {} cannot tell whether the run kept those that it has.", HumanCount(unknown))
+            }
+        };
+    }
+    summary
 }
 
 /// The most samples first.

@@ -8,6 +8,7 @@ mod audit;
 mod claim;
 mod credit;
 mod dashboard;
+mod eval;
 mod export;
 mod in_python;
 mod init;
@@ -28,6 +29,7 @@ use std::process::ExitCode;
 
 pub use allocator::share_one_pool;
 use clap::{Parser, Subcommand};
+pub use in_python::call_python_with;
 pub use join::{Given, LEAVING_LIMIT, Limits, print_warnings};
 use swarmstep_watch::AboveBar;
 
@@ -60,8 +62,10 @@ pub enum Command {
     Rollback(orders::Rollback),
     /// Sign an amendment, a recovery or a rollback with a key that is kept offline
     Sign(orders::Sign),
-    /// Fetch the newest saved checkpoint from the swarm, verify it, and write it for load_state_dict
+    /// Fetch the newest saved checkpoint from the swarm, verify it, and write it for load_state_dict or from_pretrained
     Export(export::Command),
+    /// Give a language model's loss on held-out shards, for any saved checkpoint
+    Eval(eval::Command),
     /// Train for a run: all it takes is the invitation
     Train(in_python::Command),
     /// Have `train` stop computing, while its peer keeps up with the run
@@ -76,7 +80,7 @@ pub enum Command {
     Claim(claim::Command),
     /// Say what a peer on this machine is doing
     Status(status::Command),
-    /// Serve a page on localhost that shows the run as a peer on this machine sees it
+    /// Serve a page on localhost that shows the run as a peer on this machine sees it, or write one to publish
     Dashboard(dashboard::Command),
     /// Write the dashboard's curves and warnings as events for TensorBoard
     Tensorboard(in_python::Command),
@@ -117,6 +121,7 @@ impl Command {
             Self::Rollback(command) => command.execute(),
             Self::Sign(command) => command.execute(),
             Self::Export(command) => command.execute(),
+            Self::Eval(command) => command.execute(),
             Self::Join(command) => command.execute(),
             Self::Claim(command) => command.execute(),
             Self::Status(command) => command.execute(),

@@ -58,6 +58,11 @@ impl Job {
         self.0.pointer(SOURCES).is_some()
     }
 
+    /// The length of its rows, if it is a language model.
+    pub fn tokens_per_row(&self) -> Option<u64> {
+        self.0.pointer("/language_model/index/tokens_per_row")?.as_u64()
+    }
+
     /// The part of it that an amendment can replace.
     pub fn text(&self) -> Option<JobText> {
         text_of(self.0.pointer(SCRIPT).or(self.0.pointer(SOURCES))?)

@@ -197,6 +197,14 @@ pub fn check_part(request: &str) -> Result<String, String> {
     })
 }
 
+/// For [`swarmstep::call_python_with`].
+pub fn call(module: &str, function: &str, request: &str) -> Result<(), String> {
+    Python::attach(|py| {
+        let done = py.import(format!("swarmstep.jobs.{module}")).and_then(|it| it.call_method1(function, (request,)));
+        done.map(drop).map_err(|error| error.value(py).to_string())
+    })
+}
+
 fn bad_value(error: impl std::fmt::Display) -> PyErr {
     PyValueError::new_err(error.to_string())
 }

@@ -38,6 +38,7 @@ const PYTHON_STACK_BYTES: usize = 8 << 20;
 fn command(py: Python<'_>, arguments: Vec<OsString>) -> u8 {
     swarmstep_organiser::prepare_jobs_with(jobs::prepare, jobs::check);
     swarmstep_organiser::check_job_parts_with(jobs::check_part);
+    swarmstep::call_python_with(jobs::call);
     let code = py.detach(|| swarmstep::run(arguments));
     (0..u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(u8::MAX)
 }

@@ -1,6 +1,7 @@
 // Fetches the peer's status and fills in the page. Names are other people's, so all text goes in as text, never as markup.
 
 import { drawChart, label, stretches } from "./chart.js";
+import { byId, count, drawLosses, element, fillTable, number, say, showLegend } from "./parts.js";
 
 const REFRESH_MS = 1000;
 const PHASES = {
@@ -38,10 +39,6 @@ const DROP_REASONS = {
   missed_epoch: "the epoch closed first, or left the contribution out",
 };
 
-const byId = (id) => document.getElementById(id);
-const say = (id, text) => { if (byId(id).textContent !== text) byId(id).textContent = text; };
-const number = (value) => value.toLocaleString("en");
-const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 const percent = (part, whole) => `${((100 * part) / (whole || 1)).toFixed(1)}%`;
 const sum = (values) => values.reduce((total, value) => total + value, 0);
 const sentence = (...parts) => parts.filter(Boolean).join(", ");
@@ -54,17 +51,6 @@ function seconds(value) {
 function bytes(value) {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(value, 1)) / 3));
   return `${(value / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
-}
-
-function element(name, className, ...children) {
-  const made = Object.assign(document.createElement(name), { className });
-  made.append(...children);
-  return made;
-}
-
-function fillTable(id, rows, empty) {
-  const nothing = element("tr", "", Object.assign(element("td", "faint empty", empty), { colSpan: 5 }));
-  byId(id).tBodies[0].replaceChildren(...(rows.length ? rows : [nothing]));
 }
 
 function showProgress({ catch_up, progress, run, phase, epoch, swarm_epoch }) {
@@ -110,22 +96,13 @@ function showTiles(status) {
   ));
 }
 
-function showLegend(id, entries) {
-  byId(id).replaceChildren(...entries.map(({ tone, name, note }) => element("li", tone, element("bdi", "", name), " ", element("span", "faint", note))));
-}
-
 function showCharts({ history, measures, held_out }) {
   const log = byId("log").checked;
   const draw = (id, series, options) => drawChart(byId(id), history, series, { empty: history.length ? "None reported" : "No epoch yet", ...options });
   const of = (value) => ({ lines: stretches(history, (record) => value({ ...record, ...measures[record.epoch] })) });
   const short = (value) => label(value, 3);
 
-  const evaluators = Object.entries(held_out).map(([name, points], index) => ({
-    name, tone: `tone-${index + 1}`, dots: true, lines: stretches(points, (point) => point.loss),
-    note: `held out: ${points.at(-1).loss.toFixed(4)} at epoch ${number(points.at(-1).epoch)}`,
-  }));
-  draw("loss-chart", [of((epoch) => epoch.loss), ...evaluators], { format: (loss) => loss.toFixed(4), log });
-  showLegend("loss-legend", [{ tone: "tone-0", name: "training", note: "" }, ...evaluators]);
+  drawLosses(history, held_out, log);
   draw("rate-chart", [of((epoch) => epoch.learning_rate)], { format: short, fromZero: true });
   draw("norm-chart", [of((epoch) => epoch.gradient_norm)], { format: short, log });
   draw("peers-chart", [of((epoch) => epoch.peers)], { format: (peers) => number(peers), fromZero: true, leastStep: 1 });

@@ -7,6 +7,7 @@ mod folder;
 mod json;
 mod metrics;
 mod narrator;
+mod public;
 mod server;
 mod stderr;
 mod summary;
@@ -15,6 +16,7 @@ mod words;
 
 pub use folder::{NoPeer, Published, find, publish};
 pub use json::json_with_texts;
+pub use public::public_page;
 pub use server::Server;
 pub use stderr::AboveBar;
 pub use summary::Summary;

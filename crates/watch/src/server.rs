@@ -16,10 +16,11 @@ use tokio::sync::oneshot;
 
 use crate::{json_with_texts, metrics};
 
-const FILES: [(&str, &str, &str); 4] = [
+const FILES: [(&str, &str, &str); 5] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/page.css", "text/css; charset=utf-8", include_str!("../page/page.css")),
     ("/page.js", "text/javascript; charset=utf-8", include_str!("../page/page.js")),
+    ("/parts.js", "text/javascript; charset=utf-8", include_str!("../page/parts.js")),
     ("/chart.js", "text/javascript; charset=utf-8", include_str!("../page/chart.js")),
 ];
 /// The page may load nothing from elsewhere, run no inline script, and sit in no frame.

@@ -23,17 +23,7 @@ class HeldOut:
     """The first rows in a folder from `swarmstep shard`. Raises `JobError` if they do not suit the job."""
 
     def __init__(self, folder: Path, job: LanguageModel, every_epochs: int) -> None:
-        index = read_index(folder)
-        shards = Shards(index, [str(folder)], None, 0)
-        if set(index.hashes) & set(job.index.hashes) or _begins_alike(shards, index, job.index):
-            raise JobError(f"the run trains on the shards in {folder}: make the held-out ones from other text")
-        _check_tokenizer(index, job.index, folder)
-        if index.tokens_per_row != job.index.tokens_per_row:
-            raise JobError(f"the shards in {folder} must be made with the run's --length, {job.index.tokens_per_row}")
-        models.check_rows(models.configure(job.config), index)
-        if (rows := shards.rows(range(min(index.rows, _MOST_ROWS)))) is None:
-            raise JobError(f"a shard in {folder} is missing or damaged: make them again")
-        self._rows, self._every_epochs, self._due = torch.from_numpy(rows), every_epochs, 0
+        self._rows, self._every_epochs, self._due = read_rows(folder, job, _MOST_ROWS), every_epochs, 0
         self._just_evaluated: int | None = None
 
     def report_if_due(
@@ -58,6 +48,20 @@ class HeldOut:
         finally:
             model.train()
         optimizer.report_held_out_loss(total / len(self._rows))
+
+
+def read_rows(folder: Path, job: LanguageModel, most: int | None) -> torch.Tensor:
+    index = read_index(folder)
+    shards = Shards(index, [str(folder)], None, 0)
+    if set(index.hashes) & set(job.index.hashes) or _begins_alike(shards, index, job.index):
+        raise JobError(f"the run trains on the shards in {folder}: make the held-out ones from other text")
+    _check_tokenizer(index, job.index, folder)
+    if index.tokens_per_row != job.index.tokens_per_row:
+        raise JobError(f"the shards in {folder} must be made with the run's --length, {job.index.tokens_per_row}")
+    models.check_rows(models.configure(job.config), index)
+    if (rows := shards.rows(range(min(index.rows, most or index.rows)))) is None:
+        raise JobError(f"a shard in {folder} is missing or damaged: make them again")
+    return torch.from_numpy(rows)
 
 
 def _check_tokenizer(index: Index, runs: Index, folder: Path) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import torch
+from safetensors import SafetensorError
 from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM, PretrainedConfig, PreTrainedModel
 from transformers.utils.hub import cached_file
@@ -74,6 +75,17 @@ def _tensors(name: str) -> dict[str, torch.Tensor]:
             raise ValueError(f"it has no {file}")
         tensors |= load_file(path)
     return tensors
+
+
+def exported(config: PretrainedConfig, file: Path) -> PreTrainedModel:
+    """With the weights in a file from `swarmstep export`."""
+    model = build(config)
+    try:
+        model.load_state_dict({key: it for key, it in load_file(file).items() if not key.startswith("__")})
+    except (OSError, RuntimeError, SafetensorError) as error:
+        raise JobError(f"the weights do not fit the model: {' '.join(str(error).split()):.300}") from error
+    model.train(False)
+    return model
 
 
 def expect_frozen_tensors() -> None:

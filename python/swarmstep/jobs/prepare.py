@@ -124,7 +124,7 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None, se
         from . import configs, models, objective, proof
 
         name = _path_or_name(table[key], folder)
-        given, loads = _config(name), key == "model" and weights is not None
+        given, loads = read_config(name), key == "model" and weights is not None
         if loads and given.get("quantization_config"):
             raise JobError(f"{name} is quantized, and a run trains whole weights: name the model that it was made from")
         # With its defaults written out, since a volunteer's version of transformers may have others.
@@ -239,7 +239,7 @@ def read_index(folder: Path) -> Index:
         raise JobError(f"{folder / INDEX_FILE} is not as `swarmstep shard` wrote it") from error
 
 
-def _config(name: str) -> dict[str, Any]:
+def read_config(name: str) -> dict[str, Any]:
     from transformers.utils.hub import cached_file
 
     if name.endswith(".json") or Path(name).is_file():

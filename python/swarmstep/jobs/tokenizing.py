@@ -124,6 +124,20 @@ class Tokenizer:
     def encoder(self) -> Encoder:
         return Encoder()
 
+    def saved(self) -> Any:
+        """As `transformers` has it."""
+        from tokenizers import Tokenizer as Backend
+        from tokenizers import decoders, models, pre_tokenizers
+        from transformers import PreTrainedTokenizerFast
+        from transformers.convert_slow_tokenizer import bytes_to_unicode
+
+        letters: Any = bytes_to_unicode
+        backend = Backend(models.BPE({letter: byte for byte, letter in letters().items()}, []))
+        backend.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False, use_regex=False)
+        backend.decoder = decoders.ByteLevel()
+        kind: Any = PreTrainedTokenizerFast
+        return kind(tokenizer_object=backend, bos_token=None, eos_token=None, unk_token=None)
+
     def framing(self) -> list[list[int]]:
         """What comes before each document, and what after."""
         return [[], list(b"\n")]
@@ -176,6 +190,9 @@ class _Pretrained(Tokenizer):
             for it in (loaded.eos_token_id, _unknown_token(loaded))
         )
         return _Framing(ids, list(self.start), self._end, end, unknown, token_bytes(max(loaded.get_vocab().values())))
+
+    def saved(self) -> Any:
+        return self._loaded
 
     def framing(self) -> list[list[int]]:
         return [list(self.start), self._end]

@@ -10,7 +10,7 @@ use swarmstep_node::{JoinError, StartError};
 use swarmstep_organiser::Destination;
 use swarmstep_protocol::{Epoch, Halt, Rank, Wish};
 
-use super::{Command, Problem};
+use super::{Command, Problem, source};
 use crate::Failure;
 
 const RETRY_AFTER: Duration = Duration::from_secs(10);
@@ -51,7 +51,7 @@ impl Command {
                         eprintln!("Trying again, since {error}.");
                         std::thread::sleep(RETRY_AFTER);
                     }
-                    FetchError::Visit(error) => return Err(Problem::Visit(error).into()),
+                    FetchError::Visit(error) => return Err(source::Problem::Visit(error).into()),
                     other => return Err(other.into()),
                 },
                 Err(Err(failure)) => return Err(failure),
@@ -65,7 +65,7 @@ impl Command {
     fn export_next(&self, seen: &mut Seen) -> Result<bool, Failure> {
         // Two runs, or two histories of one, may share an epoch.
         let path = |saved: Rank| self.file.join(format!("epoch-{:09}-{:.8}.safetensors", saved.epoch.0, saved.seal));
-        let (mut visit, _folder) = self.visit(&[&self.peers[..], &seen.places].concat())?;
+        let (mut visit, _folder) = self.source.visit(&[&self.source.peers[..], &seen.places].concat())?;
         let next = visit.next_saved(|saved, amendments| {
             !path(saved).exists() || Destination::falls_short(&path(saved), self.slots(), amendments)
         })?;

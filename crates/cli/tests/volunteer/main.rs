@@ -8,6 +8,7 @@ mod disks;
 mod join;
 mod links;
 mod program;
+mod public_page;
 mod swarm;
 mod trouble;
 mod unread;

@@ -1,0 +1,85 @@
+"""Writes a run's model as a folder for `from_pretrained`. crates/cli/src/export/published.rs calls this."""
+
+import functools
+import json
+import os
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from .. import _core
+from ..errors import JobError
+from . import description, extras, model_card, prepare, tokenizing
+from .description import Index, LanguageModel
+from .terminal import say
+
+
+def check(request: str) -> None:
+    """Raises if the folder could not be written."""
+    _parts(**json.loads(request))
+
+
+def write(request: str) -> None:
+    from . import models
+
+    asked = json.loads(request)
+    (config, tokenizer), out = _parts(**asked["model"]), Path(asked["out"])
+    model = models.exported(config, Path(asked["weights"]))
+    with tempfile.TemporaryDirectory(".unfinished", dir=out) as draft:
+        model.save_pretrained(draft)
+        tokenizer.save_pretrained(draft)
+        card = model_card.text(asked["facts"], config.model_type, model.num_parameters(), out.resolve().name)
+        Path(draft, "README.md").write_text(card, "utf-8")
+        mode = Path(draft, "README.md").stat().st_mode
+        # The config comes last, since nothing loads without it.
+        for file in sorted(Path(draft).iterdir(), key=lambda it: it.name == "config.json"):
+            if file.is_file():
+                # safetensors makes a file that only its owner can read.
+                file.chmod(mode)
+                with file.open("ab") as opened:
+                    os.fsync(opened.fileno())
+            file.replace(out / file.name)
+    _core.sync_name(out / "config.json")
+
+
+@functools.cache
+def _parts(job: str | None, config: str | None, tokenizer: str | None) -> tuple[Any, Any]:
+    """The config for those who use the model, and its tokenizer."""
+    extras.require(*extras.FOR_MODELS)
+    os.environ["USE_HUB_KERNELS"] = "0"
+    from . import configs
+
+    if isinstance(signed := job and description.read(job), LanguageModel):
+        if config:
+            raise JobError("this run's job has the model's config, so leave out --config")
+        settings, loaded = signed.config, _runs_tokenizer(signed.index, tokenizer)
+    elif config:
+        settings = prepare.read_config(config)
+        loaded = tokenizing.named(tokenizer or (str(Path(config).parent) if Path(config).is_file() else config)).saved()
+    else:
+        raise JobError("this run has no language model under [job], so name the model's config with --config")
+    parsed = configs.configure(settings)
+    for part in parsed, parsed.get_text_config():
+        # Only the balancing loss needs them.
+        if getattr(part, "output_router_logits", False):
+            part.output_router_logits = False
+    # A config for random weights may have its class's defaults here, and `generate` would not stop where a text ends.
+    text = parsed.get_text_config()
+    for key in "bos_token_id", "eos_token_id":
+        theirs, own = getattr(text, key, None), getattr(loaded, key)
+        if own not in (theirs if isinstance(theirs, list) else [theirs]):
+            setattr(text, key, own)
+    return parsed, loaded
+
+
+def _runs_tokenizer(index: Index, name: str | None) -> Any:
+    advice = "give --tokenizer the folder or the name of the one that the shards were made with"
+    try:
+        found = tokenizing.named(name or index.tokenizer)
+    except JobError as error:
+        raise JobError(f"{error}. To mend that, {advice}") from error
+    if index.vocabulary is None:
+        say(f"Note: the run's shards are too old to show that {name or index.tokenizer} is their tokenizer.")
+    elif found.vocabulary(index.largest_token) != index.vocabulary or index.tokenizer_hash not in (None, found.hash()):
+        raise JobError(f"{name or index.tokenizer} is not the run's tokenizer: {advice}")
+    return found.saved()
