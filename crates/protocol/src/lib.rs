@@ -23,6 +23,17 @@ mod transfer;
 mod types;
 mod wire;
 
+/// What messages are made of, for a program that reads or writes them without being a [`Peer`].
+pub mod messages {
+    pub use crate::types::bitmap::Bitmap;
+    pub use crate::types::ids::Seat;
+    pub use crate::types::layout::{Layout, SliceId};
+    pub use crate::types::plan::{Key, Plan};
+    pub use crate::types::progress::Outlook;
+    pub use crate::types::receipt::Set;
+    pub use crate::wire::message::*;
+}
+
 pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, RunEnd, Stakes, StateCopy,
     Unanchored, VisitError, Visitor, Wish, warrant_for,

@@ -33,7 +33,8 @@ pub struct Fuzz {
     /// Stop at the first seed that fails by breaking this promise
     #[arg(long, value_name = "1-6", value_parser = clap::value_parser!(u8).range(1..=6))]
     until_promise: Option<u8>,
-    /// Give every seed these features: overtaking, punching, one-state, codec, muon, amendments, rival-amendments, steward, old-version,
+    /// Give every seed these features: overtaking, punching, one-state, codec, muon, trellis, local-steps, undialable-keepers,
+    /// open, attackers, amendments, rival-amendments, steward, old-version,
     /// several-groups, short-uplinks, wrong-steps, empty-folders, old-disks, full-disks, failed-reads, hung-disks,
     /// broken-pairs. Otherwise each seed draws its own, but for the last two
     #[arg(long, value_name = "FEATURE,..", value_delimiter = ',', value_parser = feature)]

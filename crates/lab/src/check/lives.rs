@@ -44,8 +44,10 @@ struct Life {
 pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) {
     let initial_state = history.start().and_then(|start| start.state);
     let mut lives: HashMap<&Name, Life> = HashMap::new();
+    let mut attackers = HashSet::new();
     for line in lines {
-        let Some(peer) = &line.peer else { continue };
+        attackers.extend(line.peer.as_ref().filter(|_| matches!(line.entry, Entry::Hostile { .. })));
+        let Some(peer) = line.peer.as_ref().filter(|peer| !attackers.contains(peer)) else { continue };
         if let Entry::Applied { epoch, .. } | Entry::CaughtUp { epoch, .. } = line.entry {
             check_forgotten_epoch(&lives, peer, line, epoch, findings);
         }

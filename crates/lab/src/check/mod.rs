@@ -20,6 +20,7 @@ mod progress;
 mod quorums;
 mod recovery;
 mod seals;
+mod siege;
 #[cfg(test)]
 mod tests;
 mod vote_files;
@@ -38,7 +39,7 @@ pub use excuses::{Excuse, Excused, Ground};
 use gaps::Gaps;
 pub use recovery::{Limit, limit_reached};
 
-use crate::record::{History, Line, Name};
+use crate::record::{self, History, Line, Name};
 
 /// One broken rule tends to break it for every peer in every epoch. This many of each promise are enough to read.
 const KEPT_PER_PROMISE: usize = 1000;
@@ -59,10 +60,12 @@ pub enum Promise {
     Checkpoints,
     /// 6. A peer that comes back answers nothing from the past, and no work is given up that is in reach.
     FreshAnswers,
+    /// Beside those: attackers do not stop the saving, fill a peer's memory, or count for more than a few honest peers.
+    AttackersBounded,
 }
 
 impl Promise {
-    /// From 1 to 6.
+    /// From 1 to 6, or 7 for the bounds on attackers.
     pub fn number(self) -> usize {
         self as usize + 1
     }
@@ -87,7 +90,11 @@ impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { promise, peer, epoch, t, evidence } = self;
         let peer = peer.as_deref().unwrap_or("the seal");
-        write!(f, "promise {} at {t:.3} s, epoch {epoch}, {peer}: {evidence}", promise.number())
+        match promise {
+            Promise::AttackersBounded => f.write_str("a bound on attackers")?,
+            _ => write!(f, "promise {}", promise.number())?,
+        }
+        write!(f, " at {t:.3} s, epoch {epoch}, {peer}: {evidence}")
     }
 }
 
@@ -98,6 +105,7 @@ pub fn check(lines: &[Line]) -> Vec<Violation> {
 
 /// The same, and the excuses that were used.
 pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
+    let lines = &*record::honest(lines);
     let history = History::of(lines);
     let mut findings = Findings::default();
     let gaps = Gaps::of(lines);
@@ -114,6 +122,7 @@ pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     first_answers::check(lines, &history, &gaps, &mut findings);
     let blackouts_s = blackouts::check(lines, &history, &forks, &mut findings);
     backing::check(lines, &history, &forks, &blackouts_s, &mut findings);
+    siege::check(lines, &history, &mut findings);
     findings.violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     (findings.violations, findings.excuses.into_values().collect())
 }
@@ -132,7 +141,7 @@ pub fn unrecorded_contributions(lines: &[Line]) -> usize {
 #[derive(Default)]
 struct Findings {
     violations: Vec<Violation>,
-    counts: [usize; 6],
+    counts: [usize; 7],
     excuses: BTreeMap<Excuse, Excused>,
     excused: HashSet<(Excuse, Option<Name>, u64)>,
 }

@@ -1,14 +1,19 @@
 //! Checks each seal against what trainers handed in: tags, staleness, distinct samples, the target (promises 1 to 3).
 
+use std::collections::HashSet;
+
 use super::Promise::{DistinctSamples, EpochsAndTags, SameAverage};
 use super::{Findings, Gaps};
-use crate::record::{Digest, Entry, History, Line, Name, Offered, Sealed};
+use crate::record::{self, Digest, Entry, History, Line, Name, Offered, Sealed};
 
 pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &mut Findings) {
     let mut offers = Vec::new();
+    let attackers: HashSet<&Name> = record::attackers(lines).map(|(peer, ..)| peer).collect();
     for line in lines {
         match &line.entry {
             Entry::Sealed(sealed) => check_seal(line, sealed, history, gaps, findings),
+            // What an attacker offers matters only if a seal counts it.
+            Entry::Offered(_) if line.peer.as_ref().is_some_and(|peer| attackers.contains(peer)) => {}
             Entry::Offered(offered) => {
                 if history.offer(&offered.id).is_some_and(|(_, first)| first != &**offered) {
                     let evidence = format!("contribution {} was offered before with other contents", offered.id);

@@ -68,6 +68,10 @@ impl Member {
         self.presence == Presence::Online
     }
 
+    pub fn is_hostile(&self) -> bool {
+        self.burdens.iter().any(|(_, event)| event.deed == Deed::Attack)
+    }
+
     /// `None` while it is online.
     pub fn returns(&self) -> Option<Return> {
         match self.presence {
@@ -90,8 +94,15 @@ impl Member {
     fn conditions(&self) -> Conditions {
         let Enrolled { samples_per_s, link, .. } = self.enrolled;
         let disk_faults = DiskFaults::default();
-        let mut conditions =
-            Conditions { samples_per_s, link, skew_s: 0.0, poisoned: false, disk_full: false, disk_faults };
+        let mut conditions = Conditions {
+            samples_per_s,
+            link,
+            skew_s: 0.0,
+            poisoned: false,
+            attack: None,
+            disk_full: false,
+            disk_faults,
+        };
         for (firing, event) in &self.burdens {
             if event.deed == Deed::Slow {
                 conditions.samples_per_s /= event.factor.unwrap_or(DEFAULT_SLOW_FACTOR);
@@ -100,6 +111,7 @@ impl Member {
             conditions.link.down_mbit = event.down_mbit.or(conditions.link.down_mbit);
             conditions.skew_s += event.by_s.unwrap_or(0.0);
             conditions.poisoned |= event.deed == Deed::Poison;
+            conditions.attack = conditions.attack.or(event.how);
             conditions.disk_full |= event.deed == Deed::Fill;
             let faults = &mut conditions.disk_faults;
             faults.over_quota |= event.deed == Deed::Quota;
@@ -181,6 +193,9 @@ impl Cast {
         member.stays += 1;
         if member.stays == 1 {
             self.link_line(peer);
+            if self.members[peer].enrolled.is_stranger {
+                self.line(peer, Entry::Stranger);
+            }
         }
         self.line(peer, Entry::Online);
         self.outputs.push_back(Output::Order(peer, order));
@@ -255,10 +270,12 @@ impl Cast {
             | Deed::Throttle
             | Deed::Skew
             | Deed::Poison
+            | Deed::Attack
             | Deed::Fill
             | Deed::Quota
             | Deed::Stall
             | Deed::Misread => {
+                event.how.into_iter().for_each(|how| self.line(peer, Entry::Hostile { how }));
                 self.members[peer].burdens.push((firing, event.clone()));
                 self.reconditioned(peer, event.deed, true);
             }
@@ -297,6 +314,7 @@ impl Cast {
             | Deed::Throttle
             | Deed::Skew
             | Deed::Poison
+            | Deed::Attack
             | Deed::Fill
             | Deed::Quota
             | Deed::Stall

@@ -99,6 +99,7 @@ impl Firing {
     fn fits(&self, cast: &Cast, member: &Member) -> bool {
         let is_available = match self.event.deed {
             Deed::Join => member.returns().is_some_and(|returns| returns != Return::OnUndo),
+            Deed::Attack => member.is_online() && !member.is_hostile(),
             _ => member.is_online(),
         };
         let is_picked = match self.event.pick {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Partitions;
 use crate::record::{Exit, Line};
-use crate::scenario::{Deed, Link};
+use crate::scenario::{Attack, Deed, Link};
 
 /// One thing for the driver to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -75,6 +75,8 @@ pub struct Conditions {
     pub skew_s: f64,
     /// Whether its trainer turns in NaN, infinite and enormous gradients.
     pub poisoned: bool,
+    /// How it is hostile, if it is.
+    pub attack: Option<Attack>,
     /// Whether every write to its disk fails.
     pub disk_full: bool,
     /// What else is wrong with its disk.

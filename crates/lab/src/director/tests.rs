@@ -84,6 +84,7 @@ impl Stage {
             samples_per_s: 0.0,
             link: Default::default(),
             skew_s: 0.0,
+            attack: None,
             poisoned: false,
             disk_full: false,
             disk_faults: Default::default(),

@@ -28,6 +28,10 @@ pub enum Feature {
     LocalSteps,
     /// The optimizer is more work than those who can be dialled could do, so others keep shards too.
     UndialableKeepers,
+    /// The run takes strangers.
+    Open,
+    /// If so, a few more strangers turn hostile, and stay so through the calm.
+    Attackers,
     /// The organiser amends the run during the storm.
     Amendments,
     /// If so, a copy of its folder gives peers rivals of the confirmed amendments, unless the storm has a forced recovery.
@@ -79,6 +83,8 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::FailedReads, 0.1),
     // These find faults that the others miss, but one seed in 100 or 250 fails with them by open bugs. Ask for them after
     // any change to disks or connections. See journal/bugs/check-01-kind-faults.md.
+    (Feature::Open, 0.0),
+    (Feature::Attackers, 0.0),
     (Feature::HungDisks, 0.0),
     (Feature::BrokenPairs, 0.0),
 ];
@@ -88,6 +94,7 @@ const EXCLUSIONS: &[(Feature, Feature)] = &[
     (Feature::OldVersion, Feature::Trellis),
     (Feature::OldVersion, Feature::LocalSteps),
     (Feature::OldVersion, Feature::UndialableKeepers),
+    (Feature::OldVersion, Feature::Open),
     (Feature::SeveralGroups, Feature::UndialableKeepers),
     (Feature::UndialableKeepers, Feature::ShortUplinks),
     (Feature::UndialableKeepers, Feature::LocalSteps),

@@ -7,6 +7,7 @@ mod feature;
 mod file;
 mod reasons;
 mod storm;
+mod strangers;
 mod swarm;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -52,8 +53,14 @@ impl Case {
     pub fn draw_with(seed: u64, features: &BTreeSet<Feature>) -> Self {
         let features = &Feature::compatible(features);
         let mut scenario = swarm::draw(seed, features);
-        let mut options = storm::draw(&mut scenario, features);
         let rng_of = |feature: Feature| features.contains(&feature).then(|| feature.stream(seed));
+        if let Some(rng) = &mut rng_of(Feature::Open) {
+            strangers::open(&mut scenario, rng);
+        }
+        let mut options = storm::draw(&mut scenario, features);
+        if let Some((rng, calm)) = &mut rng_of(Feature::Attackers).zip(options.calm).filter(|_| scenario.run.open) {
+            strangers::add_attackers(&mut scenario, *calm, rng);
+        }
         options.encodes = scenario.enrol().len() <= ENCODING_PEERS_MAX && stream(seed, "encodes").random_bool(0.3);
         let lag_ms = [0, 0, 2, 10, 40, 150].choose(&mut stream(seed, "lag")).expect("there are lags");
         options.notice_lag = Duration::from_millis(*lag_ms);

@@ -21,6 +21,7 @@ const SERVE_ALL_SHORT_S: f64 = 30.0;
 const EPOCH_S_MIN: f64 = 2.0;
 /// Matrices of this width are much work for their size.
 const WIDE: u64 = 1024;
+pub const MOST_PEERS: usize = 200;
 /// With so many peers online, and so many of them dialable, a roster has two groups or more.
 pub const SEVERAL_GROUPS: (usize, usize) = (48, 6);
 
@@ -29,7 +30,7 @@ pub fn draw(seed: u64, features: &BTreeSet<Feature>) -> Scenario {
     let (has, rng) = (|feature| features.contains(&feature), &mut stream(seed, "swarm"));
     let rng_of = |feature: Feature| has(feature).then(|| feature.stream(seed));
     let sizes = match (has(Feature::SeveralGroups), has(Feature::ShortUplinks)) {
-        (true, _) => weighted(rng, &[(16, 50..65), (3, 65..101), (1, 101..201)]),
+        (true, _) => weighted(rng, &[(16, 50..65), (3, 65..101), (1, 101..MOST_PEERS + 1)]),
         _ if has(Feature::UndialableKeepers) => 4..17,
         (false, true) => weighted(rng, &[(25, 4..7), (45, 7..17), (30, 17..48)]),
         (false, false) => weighted(rng, &[(4, 1..2), (10, 2..3), (30, 3..6), (40, 6..17), (16, 17..48)]),

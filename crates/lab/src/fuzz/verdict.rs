@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::check::{self, CALM_S, Limit, Promise, Violation};
-use crate::record::{Anchored, Entry, Exit, History, Keys, Name};
+use crate::record::{self, Anchored, Entry, Exit, History, Keys, Name};
 use crate::sim::{CALM_EPOCHS, Halt, Played};
 
 /// As docs/history.md has it: so many vote, the absent stay rather than leave fewer, and one in so many may be out of date.
@@ -77,12 +77,13 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
     }
     played.report.first_epoch_s.ok_or(Failure::NeverStarted)?;
 
-    let history = History::of(&played.lines);
+    let lines = &*record::honest(&played.lines);
+    let history = History::of(lines);
     let last = history.last();
     let orders_s = history.orders(f64::MAX).map(|(at_s, _)| at_s);
     let calm_s = orders_s.chain(history.warrants(f64::MAX).map(|(at_s, _)| at_s)).fold(calm_s, f64::max);
     let (mut progress, mut ending) = (BTreeMap::new(), Vec::new());
-    for line in played.lines.iter().filter(|line| line.t >= calm_s) {
+    for line in lines.iter().filter(|line| line.t >= calm_s) {
         let Some(peer) = &line.peer else { continue };
         let (applied, at, is_backed) = progress.entry(peer).or_insert((0, None, false));
         if let Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } =
@@ -109,12 +110,14 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
         return Err(Failure::Unbacked((*peer).clone()));
     }
     // The checker demands saving only of a swarm that is at no limit.
-    let until_end = played.lines.iter().position(|line| line.entry == Entry::Offline { how: Exit::End });
-    check::limit_reached(&played.lines[..until_end.unwrap_or(0)]).map_or(Ok(()), |limit| Err(Failure::Stuck(limit)))?;
+    let until_end = lines.iter().position(|line| line.entry == Entry::Offline { how: Exit::End });
+    check::limit_reached(&lines[..until_end.unwrap_or(0)]).map_or(Ok(()), |limit| Err(Failure::Stuck(limit)))?;
     judge_recovery(played, &history)?;
     let amendments = last.last().map_or(0, |known| known.sealed.amendments);
     (amendments == played.amendments).then_some(()).ok_or(Failure::Unamended(amendments))?;
-    judge_voters(&history, &Keys::of(&played.lines), &Vec::from_iter(ending.into_iter().map(|(peer, _)| peer)))
+    let strangers = record::strangers(lines);
+    let trusted = Vec::from_iter(ending.into_iter().map(|(peer, _)| peer).filter(|peer| !strangers.contains(peer)));
+    judge_voters(&history, &Keys::of(lines), &trusted)
 }
 
 /// The checker lets a forced order give up a saved checkpoint. One that only has to name new voters must not.

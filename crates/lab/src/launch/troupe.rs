@@ -135,7 +135,8 @@ impl Troupe {
     pub(super) fn command(&self, peer: usize, order: Order) {
         let member = &self.members[peer];
         if let Order::Start(conditions) | Order::Set(conditions) = order {
-            let Conditions { samples_per_s, poisoned, disk_full, link: _, skew_s: _, disk_faults: _ } = conditions;
+            let Conditions { samples_per_s, poisoned, disk_full, link: _, skew_s: _, disk_faults: _, attack: _ } =
+                conditions;
             member.briefing.send_modify(|briefing| {
                 let loss_of_epoch = briefing.loss_of_epoch.filter(|_| matches!(order, Order::Set(_)));
                 *briefing = Briefing { samples_per_s, poisoned, disk_full, loss_of_epoch };

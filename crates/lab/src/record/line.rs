@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Demotion, Failing, Hold, RestartReason, SendClass, Stage};
 
 use super::{Digest, Listing};
-use crate::scenario::{Activity, Deed};
+use crate::scenario::{Activity, Attack, Deed};
 
 /// The name of a peer or of a contribution. It is shared, since a record repeats each many times.
 pub type Name = Arc<str>;
@@ -65,6 +65,10 @@ pub enum Entry {
         reachable: bool,
         bootstrap: bool,
     },
+    /// It is a stranger in an open run. This comes before its first `online`.
+    Stranger,
+    /// The lab has turned it hostile. The promises are not checked on it from here on.
+    Hostile { how: Attack },
     /// The lab has put the peer's disk back as it was this long ago.
     Restored { age_s: f64 },
     /// It did so by copying the files back, which the peer must notice.

@@ -3,6 +3,7 @@
 mod digest;
 mod file;
 mod history;
+mod honest;
 mod keys;
 mod line;
 mod listing;
@@ -17,6 +18,7 @@ mod tests;
 pub use digest::Digest;
 pub use file::{ReadError, read, write};
 pub use history::{History, Known};
+pub use honest::{attackers, honest, strangers};
 pub use keys::Keys;
 pub use line::{
     Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Stewardship, Usage, Wait, Warranted,

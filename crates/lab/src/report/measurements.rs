@@ -26,6 +26,22 @@ pub struct PeerMeasurements {
     pub cpu_s: Option<f64>,
     /// Simulator only.
     pub load: Option<PeerLoad>,
+    /// What attackers have done to it while it was honest. Simulator only.
+    #[serde(default)]
+    pub exposure: Exposure,
+}
+
+/// The most that attackers have done to one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Exposure {
+    /// The share that false gradients had of a chunk of an update that it stepped with.
+    pub false_share: f64,
+    /// What each of their invitations counted for there, in units of the largest honest contribution.
+    pub lie_weight: f64,
+    /// The bytes of their parts that it has kept at once.
+    pub held_bytes: u64,
+    /// The same for one invitation, in units of a whole contribution.
+    pub held_contributions: f64,
 }
 
 /// What one peer's link has carried, in both directions, and its disk.

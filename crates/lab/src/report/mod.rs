@@ -1,5 +1,6 @@
 //! report.json: a run's figures, worked out from its record and the driver's measurements.
 
+mod attacks;
 mod attendance;
 mod ceiling;
 mod epochs;
@@ -20,13 +21,14 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter};
 use std::path::Path;
 
+pub use attacks::{Attacker, Attacks, Expulsion};
 use attendance::{Attendance, Attendee};
 use epochs::Epochs;
 pub use footprint::{Footprint, Trend, Window};
 pub use healings::Healing;
 pub use hosts::{FaultKind, Hosts, OutsideFault};
 pub use load::Load;
-pub use measurements::{Machine, Measurements, PeerLoad, PeerMeasurements};
+pub use measurements::{Exposure, Machine, Measurements, PeerLoad, PeerMeasurements};
 pub use phases::Phase;
 pub(crate) use phases::{Phased, mean_s};
 use serde::{Deserialize, Serialize};
@@ -110,6 +112,12 @@ pub struct Report {
     pub loss: Option<Loss>,
     /// How many distinct checkpoints were called saved.
     pub checkpoints_saved: usize,
+    /// Only for a run with attackers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attacks: Option<Attacks>,
+    /// Whom the swarm has expelled. That is nobody, since only the organiser can revoke an invitation.
+    #[serde(default)]
+    pub expelled: Vec<Expulsion>,
     /// Events that never fired.
     pub events_missed: Vec<MissedEvent>,
     /// Each broken promise.
@@ -156,7 +164,7 @@ pub struct Loss {
 impl Report {
     /// Checks a merged record and works out its figures.
     pub fn new(scenario: &Scenario, lines: &[Line], outcome: &Outcome, measurements: &Measurements) -> Self {
-        let enrolled = scenario.enrol();
+        let (enrolled, lines) = (scenario.enrol(), &*record::honest(lines));
         let history = History::of(lines);
         let epochs = Epochs::of(&history, scenario.duration_s);
         let attendance = Attendance::of(lines, &enrolled, scenario.duration_s);
@@ -182,7 +190,8 @@ impl Report {
         let resets = record::Resets::of(lines);
         let given = Given::by(|_| true, lines, &epochs);
         let capacity_samples = total(|peer| peer.attendee.capacity_samples);
-        let (violations, excuses) = check::examine(lines);
+        let (mut violations, excuses) = check::examine(lines);
+        violations.extend(peers.iter().flat_map(|peer| attacks::violations(peer, scenario.duration_s)));
 
         Self {
             epochs: epochs.counted.len(),
@@ -218,6 +227,8 @@ impl Report {
             by_class: by_class(scenario, &peers, lines, &epochs, ratio(given.samples, capacity_samples)),
             loss: loss(lines),
             checkpoints_saved: checkpoints_saved(lines),
+            attacks: Attacks::of(lines, &peers, scenario.duration_s),
+            expelled: Vec::new(),
             events_missed: outcome.events_missed.clone(),
             violations,
             excuses,

@@ -19,6 +19,7 @@ impl fmt::Display for Report {
         } else if self.machine.as_ref().is_some_and(|machine| machine.was_the_limit) {
             writeln!(f, "This machine, and not the emulated links, set the pace.")?;
         }
+        self.attacks.iter().try_for_each(|attacks| write!(f, "{attacks}"))?;
         if !self.crashed.is_empty() {
             writeln!(f, "Crashed: {}", self.crashed.join(", "))?;
         }

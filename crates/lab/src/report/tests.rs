@@ -199,6 +199,7 @@ fn groups_loss_and_checkpoints_are_summed_up() {
 #[test]
 fn measurements_are_spread_over_the_peers_that_were_online() {
     let peer = |n: u64| PeerMeasurements {
+        exposure: Default::default(),
         sent_bytes: n * 3_000_000,
         state_sent_bytes: n * 1_000_000,
         dht_requests_per_s: n,

@@ -30,6 +30,8 @@ pub struct Event {
     pub every_s: Option<f64>,
     /// Repeat until then.
     pub until_s: Option<f64>,
+    /// For `attack`: in what way.
+    pub how: Option<Attack>,
     /// For `slow`: how many times slower. 10 if not given.
     pub factor: Option<f64>,
     /// For `throttle`. If not given, that direction stays as it is.
@@ -67,6 +69,7 @@ impl Event {
             for_s: None,
             every_s: None,
             until_s: None,
+            how: None,
             factor: None,
             up_mbit: None,
             down_mbit: None,
@@ -123,6 +126,8 @@ pub enum Deed {
     Skew,
     /// Its trainer turns in NaN, infinite and enormous gradients.
     Poison,
+    /// It turns hostile.
+    Attack,
     /// Offline peers come online.
     Join,
     /// No stay ends and nobody arrives.
@@ -132,11 +137,62 @@ pub enum Deed {
 impl Deed {
     /// Whether the lab has no way to do this to a real process.
     pub fn is_only_simulated(self) -> bool {
-        matches!(self, Self::Quota | Self::Stall | Self::Misread | Self::Sever)
+        matches!(self, Self::Quota | Self::Stall | Self::Misread | Self::Sever | Self::Attack)
     }
 }
 
 impl fmt::Display for Deed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// What an attacker does: the value of its event's `how`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Attack {
+    /// Now and then it turns in a finite gradient that is a thousand times too large.
+    Noise,
+    /// It turns in the opposite of its gradient, as large as will pass.
+    Flip,
+    /// It claims as many samples as will pass, others' included, and computes none.
+    Inflate,
+    /// It sends parts and sums under others' names, and parts that differ from what it announced.
+    ForgePart,
+    /// It signs wrong sums and steps.
+    WrongSum,
+    /// It claims a huge uplink, takes every role that it is given, and does nothing.
+    Stall,
+    /// It offers histories of its own.
+    ForgeSeal,
+    /// It runs twenty more peers on its invitation. They all stall.
+    Sybil,
+    /// It speaks as a leader and as a trusted peer, musters rounds of its own, and invents members.
+    Usurp,
+    /// It says that it is behind, that its link is thin and that its upload is nearly done, so as to be waited for.
+    Dawdle,
+    /// It says that no owner takes its parts, and that the run has been much further.
+    Slander,
+    /// It asks the busiest peers for chunks without end, and serves damaged ones or none.
+    Leech,
+    /// It runs twenty more peers on its invitation, and they all send one owner as many parts as it will keep.
+    Hoard,
+}
+
+impl Attack {
+    /// Every one.
+    pub const ALL: [Self; 13] = {
+        use Attack::*;
+        [Noise, Flip, Inflate, ForgePart, WrongSum, Stall, ForgeSeal, Sybil, Usurp, Dawdle, Slander, Leech, Hoard]
+    };
+
+    /// Whether it runs further peers.
+    pub fn has_sybils(self) -> bool {
+        matches!(self, Self::Sybil | Self::Hoard)
+    }
+}
+
+impl fmt::Display for Attack {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(f)
     }

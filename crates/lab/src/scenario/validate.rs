@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use swarmstep_tensor::LocalSteps;
 
-use super::{Class, Deed, Event, PaddingOptimizer, Pick, Run, Scenario};
+use super::{Attack, Class, Deed, Event, PaddingOptimizer, Pick, Run, Scenario};
 
 const ENROLLED_MAX: usize = 1_000_000;
 /// About thirty years, so that sums of times cannot overflow.
@@ -142,6 +142,7 @@ fn validate_event_keys(table: &Table, event: &Event) -> Result<(), Flaw> {
         ("pick", event.pick != Pick::Random, has_online_victims || (has_victims && event.pick == Pick::Bootstrap)),
         ("during", event.during.is_some(), has_online_victims),
         ("for_s", event.for_s.is_some(), deed != Deed::Readdress),
+        ("how", event.how.is_some(), deed == Deed::Attack),
         ("factor", event.factor.is_some(), deed == Deed::Slow),
         ("up_mbit", event.up_mbit.is_some(), deed == Deed::Throttle),
         ("down_mbit", event.down_mbit.is_some(), deed == Deed::Throttle),
@@ -158,6 +159,10 @@ fn validate_event_keys(table: &Table, event: &Event) -> Result<(), Flaw> {
     table.require(event.until_s.is_none() || event.every_s.is_some(), "until_s", "needs every_s")?;
     table.require(deed != Deed::Skew || event.by_s.is_some(), "do", "is skew, which needs by_s")?;
     table.require(deed != Deed::Restore || event.age_s.is_some(), "do", "is restore, which needs age_s")?;
+    table.require(deed != Deed::Attack || event.how.is_some(), "do", "is attack, which needs how")?;
+    let is_few = event.share.is_none() && event.every_s.is_none() && event.count.is_none_or(|count| count <= 100);
+    let rule = "runs further peers, and so takes a count of 100 at most, and no share or every_s";
+    table.require(!event.how.is_some_and(Attack::has_sybils) || is_few, "how", rule)?;
     let has_two = event.share.is_some() || event.count.is_some_and(|count| count > 1);
     table.require(deed != Deed::Sever || has_two, "do", "is sever, which needs a share, or a count of 2 or more")?;
     let has_link = event.up_mbit.is_some() || event.down_mbit.is_some();

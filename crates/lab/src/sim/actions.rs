@@ -1,6 +1,7 @@
 //! Carries out the protocol's actions in the simulated world.
 
-use swarmstep_protocol::{Action, Contact, MAX_MESSAGE_BYTES, Message, Note, Seal, Traffic};
+use rustc_hash::FxHashMap;
+use swarmstep_protocol::{Action, Contact, MAX_MESSAGE_BYTES, Message, Note, PeerKey, Seal, Traffic};
 use swarmstep_tensor::Hash;
 
 use super::audit::Breach;
@@ -10,13 +11,23 @@ use super::machine::Machine;
 use super::net::Letter;
 use super::shift::{Errand, Shift};
 use super::world::World;
-use crate::record::Entry;
+use crate::record::{Entry, Name};
+
+/// An attacker can get keys into a roster that no machine has.
+fn name(names: &FxHashMap<PeerKey, Name>, key: &PeerKey) -> Name {
+    names.get(key).cloned().unwrap_or_else(|| "an invented peer".into())
+}
 
 impl Shift<'_> {
     /// Does what the machine's process asks, as far as the machine can by itself.
     pub fn perform(&mut self, action: Action) -> Result<(), Errand> {
         let (now, charter, machine) = (self.machine.now, self.commons.charter, &mut *self.machine);
         machine.meter.count_writes(&action);
+        if let Action::Run(_, work) = &action
+            && !(self.commons.attackers.is_empty() || machine.has_attacked)
+        {
+            machine.meter.gauge.on_work(work);
+        }
         let process = machine.process.as_mut().expect("only a process acts");
         match action {
             Action::Send { to, .. } if to.id == process.id => return Err(Breach::Unsendable.into()),
@@ -54,7 +65,7 @@ impl Shift<'_> {
                 return Err(Errand::Act(Box::new(action)));
             }
             Action::Note(note) => {
-                machine.entries.push((now, Entry::from_note(&note, |key| self.commons.names[key].clone())))
+                machine.entries.push((now, Entry::from_note(&note, |key| name(self.commons.names, key))))
             }
         }
         Ok(())
@@ -74,7 +85,7 @@ impl Shift<'_> {
         }
     }
 
-    fn send(&mut self, to: Contact, mut letter: Letter) -> Result<(), Errand> {
+    pub fn send(&mut self, to: Contact, mut letter: Letter) -> Result<(), Errand> {
         if self.commons.options.encodes {
             let bytes = letter.message.encode();
             letter.message = Message::decode(&bytes).map_err(|_| Breach::Unsendable)?;
@@ -128,7 +139,7 @@ impl World<'_> {
     }
 
     fn note(&mut self, machine: usize, note: &Note) -> Result<(), Breach> {
-        self.record(machine, Entry::from_note(note, |key| self.names[key].clone()));
+        self.record(machine, Entry::from_note(note, |key| name(&self.names, key)));
         let Note::Sealed(seal) = note else { return Ok(()) };
         self.newest_epoch = self.newest_epoch.max(seal.epoch.0);
         if self.options.talks {

@@ -9,7 +9,7 @@ use super::Intervention;
 use super::machine::Machine;
 use super::world::World;
 use crate::check::{self, CALM_S, Limit};
-use crate::record::Entry;
+use crate::record::{self, Entry};
 
 /// How many epochs show that a peer has recovered.
 pub const CALM_EPOCHS: u32 = 3;
@@ -59,9 +59,10 @@ impl Progress {
     }
 
     fn has_recovered(&self, machines: &[Machine]) -> bool {
-        let awake = || (0..machines.len()).filter(|index| machines[*index].is_awake());
+        let awake = || (0..machines.len()).filter(|&index| machines[index].is_awake() && !machines[index].has_attacked);
         awake().all(|index| self.applied[index] >= CALM_EPOCHS && self.is_backed[index])
-            && (self.has_saved || awake().count() < PEERS_TO_SAVE)
+            && (self.has_saved
+                || awake().filter(|&index| !machines[index].enrolled.is_stranger).count() < PEERS_TO_SAVE)
     }
 }
 
@@ -80,7 +81,7 @@ impl World<'_> {
         if progress.limit != Some(Limit::Forked) && (is_time || is_over(&progress, &self.machines)) {
             progress.look_at_s += LOOK_EVERY_S;
             let calls_for_help = |limit: &Limit| *limit == Limit::Forked || is_time && progress.limit.is_none();
-            if let Some(limit) = check::limit_reached(&self.record_so_far()).filter(calls_for_help) {
+            if let Some(limit) = check::limit_reached(&record::honest(&self.record_so_far())).filter(calls_for_help) {
                 match limit {
                     // Even if no peer has the other log any longer, the checker resumes its work only after an order.
                     Limit::Forked => self.sign_order(Intervention::Recovery),

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swarmstep_protocol::{Charter, FakeSigner, Payload, Peer, PeerId, PeerKey, Start, Time};
 
+use super::attack::Attacker;
 use super::disk::Disk;
 use super::meter::Meter;
 use super::passes::{Badge, Badges, Pass};
@@ -16,7 +17,7 @@ use super::processor::Processor;
 use super::trainer::Trainer;
 use crate::director::{Backups, Conditions};
 use crate::record::Entry;
-use crate::scenario::{Enrolled, Scenario};
+use crate::scenario::{Attack, Enrolled, Scenario};
 
 /// The key that signs the organiser's orders.
 pub const ORGANISER: PeerKey = PeerKey([0xff; 32]);
@@ -41,6 +42,10 @@ pub struct Machine {
     pub backups: Backups<Disk>,
     /// Whether an event has filled its disk.
     pub is_filled: bool,
+    /// Whether it has ever been hostile. Nothing that it does is audited from then on.
+    pub has_attacked: bool,
+    /// The index of the machine whose invitation it attacks with.
+    pub liar: usize,
     pub meter: Meter,
     pub process: Option<Process>,
     /// How far it has got. Within a span of time, machines differ.
@@ -58,6 +63,8 @@ impl Machine {
     pub fn new(scenario: &Scenario, enrolled: Enrolled) -> Self {
         let mut rng = scenario.stream("machine", enrolled.index as u64);
         Self {
+            has_attacked: false,
+            liar: enrolled.index,
             enrolled,
             key: PeerKey(rng.random()),
             pass: Pass::default(),
@@ -123,6 +130,16 @@ impl Machine {
         self.pass.first_key.get_or_insert(self.key);
         self.key = PeerKey(self.rng.random());
         self.badge.into_iter().for_each(|badge| self.wear(badge));
+    }
+
+    /// Makes its process hostile in this way, or honest.
+    pub fn set_attack(&mut self, how: Option<Attack>) {
+        let Some(process) = self.process.as_mut().filter(|it| it.attacker.as_ref().map(|it| it.how) != how) else {
+            return;
+        };
+        let turn = |how| Box::new(Attacker::new(how, process.id, self.liar, ChaCha8Rng::from_rng(&mut self.rng)));
+        process.attacker = how.map(turn);
+        self.has_attacked = true;
     }
 
     /// This changes its key.

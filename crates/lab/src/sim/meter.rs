@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::Serialize;
 use swarmstep_protocol::{Action, Payload, Work};
 
+use super::exposure::Gauge;
 use crate::report::{PeerLoad, PeerMeasurements};
 
 /// What a sync costs beside the bytes: a partly filled block, and the file system's own records.
@@ -13,6 +14,7 @@ const SYNC_BYTES: u64 = 16 << 10;
 #[derive(Default)]
 pub struct Meter {
     measured: PeerMeasurements,
+    pub gauge: Gauge,
     /// The link's total at the last reading.
     link_bytes: u64,
     second: u64,
@@ -58,7 +60,7 @@ impl Meter {
     /// Gives what it has measured, with the link's `load`, and starts afresh.
     pub fn take(&mut self, load: PeerLoad) -> PeerMeasurements {
         let load = Some(PeerLoad { written_bytes: std::mem::take(&mut self.written_bytes), ..load });
-        PeerMeasurements { load, ..std::mem::take(&mut self.measured) }
+        PeerMeasurements { load, exposure: self.gauge.worst, ..std::mem::take(&mut self.measured) }
     }
 }
 

@@ -6,10 +6,12 @@
 mod actions;
 mod agenda;
 mod amendments;
+mod attack;
 mod audit;
 mod calm;
 mod costs;
 mod disk;
+mod exposure;
 mod halt;
 mod keeper;
 mod machine;

@@ -170,7 +170,10 @@ impl World<'_> {
 
     fn within_reach(&self) -> impl Iterator<Item = (&Machine, &Peer)> {
         let is_cut_off = |machine: &Machine| self.director.partitions().places(machine.enrolled.index).next().is_some();
-        let machines = self.machines.iter().filter(move |machine| machine.is_awake() && !is_cut_off(machine));
+        let machines = self
+            .machines
+            .iter()
+            .filter(move |machine| machine.is_awake() && !machine.has_attacked && !is_cut_off(machine));
         machines.filter_map(|machine| Some((machine, &machine.process.as_ref()?.peer)))
     }
 

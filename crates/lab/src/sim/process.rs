@@ -9,6 +9,7 @@ use swarmstep_protocol::{Charter, Event, JobId, Manifest, Payload, Peer, PeerId,
 use swarmstep_tensor::{Hash, Stage};
 
 use super::agenda::Agenda;
+use super::attack::Attacker;
 use super::audit::{self, Audit, Breach};
 use super::disk::{Disk, File, Write};
 use super::keeper::Mean;
@@ -73,6 +74,8 @@ pub struct Process {
     pub overdue_ticks: u32,
     /// Whether its steps come out wrong.
     pub missteps: bool,
+    /// What stands between it and the network while it is hostile.
+    pub attacker: Option<Box<Attacker>>,
     /// The state of its last batch, and its root.
     trained_on: Option<(Arc<[Payload]>, Hash)>,
     /// The origin of the protocol's time, so that no two peers' clocks agree.
@@ -98,6 +101,7 @@ impl Process {
             ticked_at: now,
             overdue_ticks: 0,
             missteps: false,
+            attacker: None,
             trained_on: None,
             started_at: now,
             frozen_at: None,

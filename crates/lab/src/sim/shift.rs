@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use swarmstep_protocol::{Action, Charter, Contact, Event, PeerKey, Traffic};
+use swarmstep_protocol::messages::Label;
+use swarmstep_protocol::{Action, Charter, Contact, Event, Message, PeerKey, Traffic};
 
 use super::Options;
 use super::audit::{Audit, Breach};
@@ -49,6 +50,8 @@ pub struct Commons<'a> {
     pub options: &'a Options,
     pub charter: &'a Arc<Charter>,
     pub names: &'a FxHashMap<PeerKey, Name>,
+    /// The keys of all who have attacked, each with the machine whose invitation it has.
+    pub attackers: &'a FxHashMap<PeerKey, usize>,
     pub audit: &'a Audit,
     pub trickster: &'a Trickster,
     pub tracer: Option<&'a Tracer>,
@@ -122,7 +125,7 @@ impl Shift<'_> {
         Ok(event)
     }
 
-    fn deliver(&mut self, event: Event) {
+    fn deliver(&mut self, mut event: Event) {
         let (now, Some(process)) = (self.machine.now, &mut self.machine.process) else { return };
         if process.is_frozen() {
             return process.backlog.push_back(event);
@@ -131,6 +134,15 @@ impl Shift<'_> {
             tracer.event(now.as_secs_f64(), self.index, &event);
         }
         process.processor.on_event(now, &event);
+        if let Event::Received { from, message: Message::Chunk(_, Label::Part(_)), payload: Some(part) } = &mut event
+            && let Some(&liar) = self.commons.attackers.get(&from.key).filter(|_| !self.machine.has_attacked)
+        {
+            *part = self.machine.meter.gauge.on_part(self.commons.charter, liar, part);
+        }
+        if let Some(attacker) = &mut process.attacker {
+            let Some(told) = attacker.on_event(event) else { return };
+            event = told;
+        }
         process.peer.handle(process.time(now), event);
     }
 
@@ -142,6 +154,7 @@ impl Shift<'_> {
             self.deliver(event);
         } else if process.tick_at() <= now && process.ticked_at + TIMER_GRAIN <= now {
             process.peer.tick(process.time(now));
+            process.attacker.iter_mut().for_each(|it| it.on_tick(now, self.commons.charter, &process.peer));
             process.processor.spend(now, processor::TICK);
             self.adapter.set_stretch(process.peer.stretch());
             process.ticked_at = now;
@@ -156,6 +169,10 @@ impl Shift<'_> {
     /// Carries out all that the peer asks for, and says when its alarm is to ring.
     fn settle(&mut self) -> Result<Duration, Errand> {
         while let Some(process) = self.machine.process.as_mut().filter(|process| !process.is_frozen()) {
+            if let Some((to, letter)) = process.attacker.as_mut().and_then(|attacker| attacker.poll()) {
+                self.send(to, letter)?;
+                continue;
+            }
             let action = process.peer.poll();
             if let Some(tracer) = self.commons.tracer {
                 let now_s = self.machine.now.as_secs_f64();
@@ -169,7 +186,15 @@ impl Shift<'_> {
                     .min(process.finishes_at(&self.machine.disk)));
             };
             process.processor.on_action(self.machine.now, &action);
-            self.perform(action)?;
+            let action = match &mut process.attacker {
+                Some(attacker) => attacker.on_action(process.peer.charter(), action),
+                None => Some(action),
+            };
+            match action.map_or(Ok(()), |action| self.perform(action)) {
+                // An attacker's process meets its own lies, and that work is left undone.
+                Err(Errand::Halt(Cause::Breach(_))) if self.machine.has_attacked => {}
+                done => done?,
+            }
         }
         Ok(Duration::MAX)
     }

@@ -24,6 +24,7 @@ macro_rules! commons {
             options: $world.options,
             charter: &$world.invitation.charter,
             names: &$world.names,
+            attackers: &$world.attackers,
             audit: &$world.audit,
             trickster: &$world.trickster,
             tracer: $world.tracer.as_ref(),

@@ -1,10 +1,13 @@
 //! Symbolic chunks. They hold no values, only what went into them, so that a wrong sum cannot hide.
 
+use std::sync::Arc;
+
 use serde::Serialize;
 use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Span, Weight};
-use swarmstep_tensor::{Format, Hash, Model};
+use swarmstep_tensor::{Format, Hash, Model, Stage};
 
 use super::amendments::{StepSettings, step_settings};
+use super::exposure::{Held, Taint};
 
 /// The magnitude of one sound sample's gradient.
 pub const SOUND_PEAK: f32 = 0.01;
@@ -81,6 +84,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// That of a state which no updates lead to.
+    pub fn made_up(steps: u64) -> Self {
+        Self { steps, print: u64::MAX }
+    }
+
     pub fn after(self, update: Makeup) -> Self {
         let print = [update.set, update.order, update.samples, update.divisor].into_iter().fold(self.print, mix);
         Self { steps: self.steps + 1, print }
@@ -120,6 +128,8 @@ pub struct Symbol {
     format: Format,
     peak: f32,
     hash: Hash,
+    pub taint: Taint,
+    _held: Option<Arc<Held>>,
 }
 
 impl Contents for Symbol {
@@ -139,8 +149,16 @@ impl Contents for Symbol {
 
 impl Symbol {
     fn payload(index: u32, meaning: Meaning, value_count: usize, format: Format, peak: f32) -> Payload {
+        Payload::new(Self::new(index, meaning, value_count, format, peak))
+    }
+
+    fn new(index: u32, meaning: Meaning, value_count: usize, format: Format, peak: f32) -> Self {
         let hash = Hash::of_value("symbol", &(index, meaning, peak));
-        Payload::new(Self { index, meaning, value_count, format, peak, hash })
+        Self { index, meaning, value_count, format, peak, hash, taint: Taint::default(), _held: None }
+    }
+
+    fn with(self, taint: Taint) -> Payload {
+        Payload::new(Self { taint, ..self })
     }
 
     pub fn of(payload: &Payload) -> &Self {
@@ -160,7 +178,8 @@ pub fn gradient(charter: &Charter, makeup: Makeup, named: Option<Format>, poison
     let poisoned = (makeup.set % u64::from(model.gradient_chunks())) as u32;
     let chunk = |index| {
         let peak = poison.filter(|_| index == poisoned).unwrap_or(SOUND_PEAK * makeup.weight.get() as f32);
-        Symbol::payload(index, Meaning::Gradient(makeup), model.gradient_chunk_len(index), format, peak)
+        let chunk = Symbol::new(index, Meaning::Gradient(makeup), model.gradient_chunk_len(index), format, peak);
+        chunk.with(Taint::honest(makeup.weight.get() as f32))
     };
     (0..model.gradient_chunks()).map(chunk).collect()
 }
@@ -168,12 +187,12 @@ pub fn gradient(charter: &Charter, makeup: Makeup, named: Option<Format>, poison
 /// The parts added from left to right; `None` if there are none or their lengths differ, as with real chunks.
 pub fn sum(parts: &[Payload], divisor: Option<Weight>, format: Format) -> Option<Payload> {
     let first = Symbol::of(parts.first()?);
-    let (mut meaning, mut peak) = (first.meaning, first.peak);
+    let (mut meaning, mut peak, mut taint) = (first.meaning, first.peak, first.taint);
     for part in parts[1..].iter().map(Symbol::of) {
         if part.value_count != first.value_count {
             return None;
         }
-        peak += part.peak;
+        (peak, taint) = (peak + part.peak, taint.plus(part.taint));
         meaning = match (meaning, part.meaning) {
             (Meaning::Gradient(sum), Meaning::Gradient(next))
                 if part.index == first.index && sum.divisor == next.divisor =>
@@ -187,7 +206,7 @@ pub fn sum(parts: &[Payload], divisor: Option<Weight>, format: Format) -> Option
         sum.divisor = sum.divisor.saturating_mul((divisor / sum.weight.get() * sum.samples as f64).round() as u64);
         peak /= divisor as f32;
     }
-    Some(Symbol::payload(first.index, meaning, first.value_count, format, peak))
+    Some(Symbol::new(first.index, meaning, first.value_count, format, peak).with(taint))
 }
 
 /// A shard's chunks of a step, each with its peak, and then its next state. As with real ones, their hashes depend on the
@@ -197,7 +216,7 @@ pub fn optimized(mean: &[Payload], peaks: impl Iterator<Item = f32>, state: Opti
     let step = |(mean, peak): (&Symbol, f32)| Symbol {
         peak,
         hash: Hash::of_value("step", &(mean.hash, peak, before)),
-        ..*mean
+        ..mean.clone()
     };
     let steps: Vec<Symbol> = mean.iter().map(Symbol::of).zip(peaks).map(step).collect();
     let next =
@@ -226,4 +245,32 @@ pub fn damaged(chunk: &Payload, salt: u64) -> Payload {
         chunk.format,
         chunk.peak,
     )
+}
+
+/// What a liar sends in the place of `chunk`, as part of a contribution of this makeup.
+pub fn lie(chunk: &Payload, makeup: Makeup, peak: f32, liar: usize) -> Payload {
+    let Symbol { index, value_count, format, .. } = *Symbol::of(chunk);
+    Symbol::new(index, Meaning::Gradient(makeup), value_count, format, peak).with(Taint::lie(peak / SOUND_PEAK, liar))
+}
+
+/// A wrong sum that looks like this true one.
+pub fn falsified(sum: &Payload) -> Payload {
+    let sum = Symbol::of(sum);
+    Symbol::payload(sum.index, Meaning::Garbage(sum.hash.prefix()), sum.value_count, sum.format, sum.peak)
+}
+
+/// A chunk that fits a stage, and is made of nothing.
+pub fn made_up(charter: &Charter, stage: Stage, index: u32) -> Payload {
+    Symbol::payload(
+        index,
+        Meaning::Garbage(0),
+        charter.model.gradient_chunk_len(index),
+        charter.codec.format(stage),
+        0.0,
+    )
+}
+
+/// The same chunk, whose bytes count as held until its last handle is gone.
+pub fn counted(chunk: &Payload, held: Held) -> Payload {
+    Payload::new(Symbol { _held: Some(Arc::new(held)), ..Symbol::of(chunk).clone() })
 }

@@ -9,6 +9,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::FxHashMap;
 use swarmstep_protocol::{Charter, Event, InvitationId, Manifest, Payload, PeerKey, Seal, VoteFile};
 
+use super::attack::Sybils;
 use super::audit::Audit;
 use super::calm::Progress;
 use super::halt::{Cause, Halt};
@@ -43,6 +44,9 @@ pub struct World<'a> {
     pub invitation: Invitation,
     pub machines: Vec<Machine>,
     pub names: FxHashMap<PeerKey, Name>,
+    /// See [`Commons::attackers`](super::shift::Commons::attackers).
+    pub attackers: FxHashMap<PeerKey, usize>,
+    pub sybils: Sybils,
     pub net: Network,
     pub audit: Audit,
     pub trickster: Trickster,
@@ -69,13 +73,16 @@ pub struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, options: &'a Options) -> Self {
-        let enrolled = scenario.enrol();
+        let mut enrolled = scenario.enrol();
+        let sybils = Sybils::enrol(scenario, &mut enrolled);
         let mut machines: Vec<_> = enrolled.iter().map(|enrolled| Machine::new(scenario, enrolled.clone())).collect();
         let is_voteless =
             |peer: &Enrolled| peer.is_stranger || options.voteless.contains(&scenario.classes[peer.class].name);
         let (voteless, voting): (Vec<_>, Vec<_>) = enrolled.iter().cloned().partition(is_voteless);
         voteless.iter().for_each(|peer| machines[peer.index].withhold_vote());
-        for (peer, machine) in enrolled.iter().zip(&mut machines).filter(|_| scenario.run.open) {
+        for (peer, machine) in
+            enrolled.iter().zip(&mut machines).filter(|_| scenario.run.open || scenario.has_attacks())
+        {
             let holder = options.invitations.get(peer.index).unwrap_or(&peer.index);
             let invitation = InvitationId(scenario.stream("invitation", *holder as u64).random());
             machine.wear(Badge { invitation, may_vote: !is_voteless(peer) });
@@ -118,6 +125,8 @@ impl<'a> World<'a> {
             running: 0,
             newest_epoch: 0,
             told_at: Instant::now(),
+            attackers: FxHashMap::default(),
+            sybils,
             machines,
             net,
             merger,
@@ -165,7 +174,9 @@ impl<'a> World<'a> {
             let machine = &self.machines[index];
             let line = Line { t: at.as_secs_f64(), entry, peer: Some(machine.enrolled.name.clone()) };
             // Noticing a line ends a span, and that can change how a seed plays. These set off no event.
-            if !matches!(line.entry, Entry::Restarted { .. } | Entry::Demoted { .. } | Entry::FirstSent { .. }) {
+            let is_idle =
+                matches!(line.entry, Entry::Restarted { .. } | Entry::Demoted { .. } | Entry::FirstSent { .. });
+            if !is_idle && index < self.sybils.first {
                 self.unnoticed.push_back((at + self.options.notice_lag, index, line.clone()));
             }
             self.merger.push(line);
@@ -235,7 +246,7 @@ impl<'a> World<'a> {
         self.machines[machine].next_start.take().map_or(Ok(()), |conditions| self.start(machine, conditions))
     }
 
-    fn start(&mut self, index: usize, conditions: Conditions) -> Result<(), Cause> {
+    pub fn start(&mut self, index: usize, conditions: Conditions) -> Result<(), Cause> {
         self.running = index;
         if self.trickster.swap_disk(index, &mut self.machines[index].disk) {
             self.record(index, Entry::StatesSwapped);
@@ -243,7 +254,15 @@ impl<'a> World<'a> {
         let id = self.machines[index].boot(self.now, &self.invitation, conditions);
         self.net.throttle(index, &conditions.link);
         self.net.attach(self.now, index, id);
+        self.set_attack(index, conditions)?;
         self.settle(index)
+    }
+
+    fn set_attack(&mut self, index: usize, conditions: Conditions) -> Result<(), Cause> {
+        let machine = &mut self.machines[index];
+        machine.set_attack(conditions.attack);
+        self.attackers.extend(machine.has_attacked.then_some((machine.key, machine.liar)));
+        self.direct_sybils(index, conditions)
     }
 
     fn direct(&mut self) -> Result<(), Cause> {
@@ -317,6 +336,7 @@ impl<'a> World<'a> {
                 machine.fill_disk(conditions.disk_full);
                 machine.disk.faults.ordered = conditions.disk_faults;
                 self.net.throttle(index, &conditions.link);
+                self.set_attack(index, conditions)?;
             }
             (Order::Freeze | Order::Wake | Order::Set(_), None) => {}
         }
@@ -324,8 +344,12 @@ impl<'a> World<'a> {
     }
 
     fn empty_folder(&mut self, index: usize) {
-        let machine = &mut self.machines[index];
-        machine.empty_folder();
+        self.machines[index].empty_folder();
+        self.note_new_key(index);
+    }
+
+    pub fn note_new_key(&mut self, index: usize) {
+        let machine = &self.machines[index];
         self.names.insert(machine.key, machine.enrolled.name.clone());
         self.net.rekey(index, machine.key);
         self.tracer.iter_mut().for_each(|tracer| tracer.add_key(index, machine.key));
@@ -385,7 +409,7 @@ impl<'a> World<'a> {
     }
 
     fn read_links(&mut self) {
-        for (index, machine) in self.machines.iter_mut().enumerate() {
+        for (index, machine) in self.machines.iter_mut().enumerate().take(self.sybils.first) {
             self.director.add_sent(self.now, index, machine.meter.read_link(self.net.sent_bytes(index)));
         }
     }

@@ -57,7 +57,7 @@ pub fn draw(scenario: &mut Scenario, features: &BTreeSet<Feature>) -> Options {
     let [rng, tricks_rng, night_rng] = &mut ["storm", "tricks", "night"].map(|purpose| stream(seed, purpose));
     let enrolled = scenario.enrol();
     let named = enrolled.iter().filter(|peer| peer.bootstrap).count();
-    let dialable = enrolled.iter().filter(|peer| peer.reachable && peer.online_at_start).count();
+    let dialable = enrolled.iter().filter(|peer| peer.reachable && peer.online_at_start && !peer.is_stranger).count();
     let founders = weighted(
         rng,
         &[
