@@ -11,6 +11,7 @@ import shutil
 import subprocess
 import sys
 import time
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -18,14 +19,13 @@ import psutil  # type: ignore[import-untyped,unused-ignore]
 import tokenizers  # type: ignore[import-untyped,unused-ignore]
 import torch
 import transformers
+from swarmstep.jobs import machine
 from torch import Tensor
 
 from ..swarm import free_address
 
 COMMAND = [sys.executable, "-m", "swarmstep"]
-PLAIN_CASES = {"eager": [1, 4, 16, 64], "checkpointed": [1, 4], "compiled": [16]}
-"""The batch sizes that are tried."""
-WARM_UP, TIMED = 3, 5
+WARM_UP, TIMED_S = 3, 15
 
 
 class Size(NamedTuple):
@@ -35,6 +35,7 @@ class Size(NamedTuple):
     width: int
     layers: int
     text_bytes: int
+    plain_rows: tuple[int, ...]
 
     def config(self) -> Any:
         return transformers.AutoConfig.for_model(
@@ -48,7 +49,8 @@ class Size(NamedTuple):
         )
 
 
-FULL, TINY = Size("cuda", 32000, 1024, 1024, 26, 150_000_000), Size("cpu", 512, 64, 128, 2, 2_000_000)
+FULL = Size("cuda", 32000, 2048, 1024, 26, 150_000_000, (1, 2, 4, 8, 16))
+SMALL = Size("cpu", 8192, 256, 512, 6, 5_000_000, (1, 2, 4))
 
 
 def call(*words: str) -> None:
@@ -82,35 +84,33 @@ def prepare(size: Size) -> None:
     call("shard", "text.jsonl", "--tokenizer", "tokenizer", "--length", str(size.length), "--out", "shards")
 
 
-def head_loss(hidden: Tensor, weight: Tensor, rows: Tensor) -> Tensor:
-    return torch.nn.functional.cross_entropy((hidden[:, :-1] @ weight.T).flatten(0, 1).float(), rows[:, 1:].flatten())
-
-
-def plain(size: Size) -> None:
+def plain(size: Size, how: str) -> None:
+    """Passes that add up their gradients, with no optimizer and no data to load. So no real loop is faster."""
     with torch.device(size.device):
         model: Any = transformers.AutoModelForCausalLM.from_config(size.config())  # type: ignore[no-untyped-call]
     print(f"{model.num_parameters():,} parameters")
-    is_card, compiled_loss = size.device == "cuda", torch.compile(head_loss)
-    for how, batch_sizes in PLAIN_CASES.items() if is_card else [("eager", [1])]:
-        (model.gradient_checkpointing_enable if how == "checkpointed" else model.gradient_checkpointing_disable)()
-        for layer in model.model.layers if how == "compiled" else []:
-            layer.compile()
-        for rows in batch_sizes:
-            batch, times = torch.randint(size.vocabulary, (rows, size.length), device=size.device), []
-            for turn in range(WARM_UP + TIMED):
-                if turn == WARM_UP and is_card:
-                    torch.cuda.reset_peak_memory_stats()
-                began = time.monotonic()
-                with torch.autocast(size.device, torch.bfloat16):
-                    if how == "compiled":
-                        loss = compiled_loss(model.model(batch, use_cache=False)[0], model.lm_head.weight, batch)
-                    else:
-                        loss = model(batch, labels=batch, use_cache=False).loss
-                torch.autograd.backward(loss)
-                loss.item()
-                times.append(time.monotonic() - began)
-            rate, peak_gb = rows * TIMED / sum(times[WARM_UP:]), is_card and torch.cuda.max_memory_allocated() / 1e9
-            print(f"{how}, {rows} rows: {rate:.1f} rows a second, {peak_gb:.1f} GB, first batch {times[0]:.0f} s")
+    is_card, forward = size.device == "cuda", torch.compile(model, dynamic=False) if how == "compiled" else model
+    precision = machine.precision_of(torch.device(size.device))
+
+    def take_passes(batch: Tensor, count: int) -> None:
+        for _ in range(count):
+            with torch.autocast(size.device, precision) if precision != torch.float32 else nullcontext():
+                loss = forward(batch, labels=batch, use_cache=False).loss
+            torch.autograd.backward(loss)
+        loss.item()
+
+    for rows in size.plain_rows:
+        batch, began = torch.randint(size.vocabulary, (rows, size.length), device=size.device), time.monotonic()
+        try:
+            take_passes(batch, WARM_UP)
+        except torch.OutOfMemoryError:
+            return
+        warm_up_s, began, done = time.monotonic() - began, time.monotonic(), 0
+        while time.monotonic() - began < TIMED_S:
+            take_passes(batch, 4)
+            done += 4 * rows
+        rate, peak_gb = done / (time.monotonic() - began), is_card and torch.cuda.max_memory_allocated() / 1e9
+        print(f"{how}, {rows} rows: {rate:.2f} rows a second, {peak_gb:.1f} GB, {warm_up_s:.0f} s to warm up")
 
 
 def status(folder: str) -> Any:
@@ -118,9 +118,10 @@ def status(folder: str) -> Any:
     return json.loads(done.stdout) if done.returncode == 0 else {}
 
 
-def start(name: str, *words: str) -> subprocess.Popen[bytes]:
+def start(name: str, *words: str, cores: list[int] | None = None) -> subprocess.Popen[bytes]:
+    command = [*(["taskset", "-c", ",".join(map(str, cores))] if cores else []), *COMMAND, *words]
     with Path(f"{name}.log").open("a") as log:
-        return subprocess.Popen([*COMMAND, *words], stdin=subprocess.DEVNULL, stdout=log, stderr=subprocess.STDOUT)
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=subprocess.STDOUT)
 
 
 def swarm(args: argparse.Namespace, options_of_train: list[str]) -> None:
@@ -130,7 +131,8 @@ def swarm(args: argparse.Namespace, options_of_train: list[str]) -> None:
     address, names = free_address(), [f"v{it}" for it in range(args.volunteers)]
     Path("run.toml").write_text(
         f'name = "card"\ntarget_samples = {args.target}\noptimizer = {{ kind = "muon" }}\n'
-        'schedule = { warmup_epochs = 10 }\n[job]\nconfig = "../config"\nshards = "../shards"\n'
+        + (f"local_steps = {args.local_steps}\n" if args.local_steps else "")
+        + 'schedule = { warmup_epochs = 10 }\n[job]\nconfig = "../config"\nshards = "../shards"\n'
     )
     call("init", "run.toml", "--dir", "run", "--peer", address)
     for name in names:
@@ -140,12 +142,13 @@ def swarm(args: argparse.Namespace, options_of_train: list[str]) -> None:
 
     def volunteer(name: str) -> subprocess.Popen[bytes]:
         options = ["--yes", "--max-monthly=none", "--listen=127.0.0.1:0", *options_of_train]
-        return start(name, "train", f"{name}.txt", "--dir", name, *options)
+        return start(name, "train", f"{name}.txt", "--dir", name, *options, cores=args.cores)
 
     peers = {"first": start("first", "join", "--dir", "run/first-peer", "--listen", address)}
     peers |= {name: volunteer(name) for name in names}
     began, kill_at_s = time.monotonic(), args.kill_at
     last: dict[str, Any] = {}
+    counts: list[tuple[float, int]] = []
     try:
         while (now_s := time.monotonic() - began) < args.seconds and any(peers[it].poll() is None for it in names):
             if kill_at_s and now_s > kill_at_s:
@@ -155,11 +158,15 @@ def swarm(args: argparse.Namespace, options_of_train: list[str]) -> None:
                 print(f"{now_s:5.1f} s  killed and restarted {names[-1]}")
             if (seen := status(names[0])) and seen.get("epoch") != last.get("epoch"):
                 last, living = seen, [psutil.Process(it.pid) for it in peers.values() if it.poll() is None]
+                counts += [(now_s, seen["samples_counted"])] if seen["samples_counted"] else []
                 shown = {key: seen.get(key) for key in ("epoch", "samples_counted", "batches_dropped", "saved")}
                 shown["loss"] = (seen.get("history") or [{}])[-1].get("loss")
                 memory_gb = [round(it.memory_info().rss / 1e9, 1) for it in living]
                 print(f"{now_s:5.1f} s  {shown}  GB {memory_gb}", flush=True)
-            time.sleep(0.3)
+            time.sleep(0.5)
+        if len(counts) > 1:
+            (first_s, first), (last_s, final) = counts[0], counts[-1]
+            print(f"{names[0]}: {(final - first) / (last_s - first_s):.2f} rows a second have counted")
         print(json.dumps(status(names[0]) or last)[: 3 * args.show])
     finally:
         for peer in peers.values():
@@ -173,10 +180,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("folder", type=Path)
     parser.add_argument("what", choices=["prepare", "plain", "swarm"])
-    parser.add_argument("--tiny", action="store_true", help="try this script on a processor")
+    parser.add_argument("--small", action="store_true", help="a 28M model on the processor")
+    parser.add_argument("--how", choices=["compiled", "eager"], default="compiled", help="of the plain loop")
+    parser.add_argument("--cores", type=int, nargs="+", help="keep the volunteers to these, on Linux")
+    parser.add_argument("--local-steps", type=int)
     parser.add_argument("--volunteers", type=int, default=1)
     parser.add_argument("--target", type=int, default=2048, help="rows in an epoch")
-    parser.add_argument("--seconds", type=float, default=120)
+    parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--free-gb", type=float, help="fill the card but for so much")
     parser.add_argument("--kill-at", type=float, help="kill the last volunteer after so many seconds, and restart it")
     parser.add_argument("--show", type=int, default=700, help="so many characters of each peer's log")
@@ -186,8 +196,10 @@ def main() -> None:
     os.chdir(args.folder)
     if args.what == "swarm":
         swarm(args, options_of_train)
+    elif args.what == "plain":
+        plain(SMALL if args.small else FULL, args.how)
     else:
-        {"prepare": prepare, "plain": plain}[args.what](TINY if args.tiny else FULL)
+        prepare(SMALL if args.small else FULL)
 
 
 if __name__ == "__main__":

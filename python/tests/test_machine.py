@@ -60,10 +60,10 @@ def test_the_limit_of_any_cgroup_above_the_process_counts(tmp_path, monkeypatch,
 def test_autocasts_copy_of_the_weights_is_counted_once_for_a_batch(monkeypatch):
     sizes = {"vocab_size": 64, "hidden_size": 256, "intermediate_size": 1024, "num_attention_heads": 4}
     model = models.build(models.configure(sizes | {"model_type": "llama", "num_hidden_layers": 1}))
-    monkeypatch.setattr(machine, "_autocast", lambda _: torch.autocast("cpu", torch.bfloat16))
     monkeypatch.setattr(machine, "_seconds", lambda *_: 0.0)
-    needed = machine._saved_bytes(model, torch.ones(16, 8, dtype=torch.int64))
-    assert machine.find_batch_size(model, 8, 3 * needed, 4096) == 16
+    with torch.autocast("cpu", torch.bfloat16, cache_enabled=False):
+        needed = machine.pass_bytes(model, torch.ones(16, 8, dtype=torch.int64), 1e9)
+        assert machine.find_batch_size(model, 8, 2 * needed, 4096) >= 16
 
 
 def test_every_device_has_its_own_way_to_run_out_of_memory():

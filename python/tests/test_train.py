@@ -305,8 +305,7 @@ def test_the_batch_size_follows_the_memory_and_a_machine_that_will_not_do_is_tol
     model = models.build(models.configure(CONFIG))
     small, large = (machine.find_batch_size(model, 16, room, 1 << 20) for room in (1 << 20, 1 << 22))
     assert large == 4 * small and machine.find_batch_size(model, 16, 1 << 30, 64) == 8
-    with pytest.raises(JobError, match="even one row"):
-        machine.find_batch_size(model, 16, 1000, 64)
+    assert machine.pass_bytes(model, torch.ones(1, 16, dtype=torch.int64), 1000) is None
     with pytest.raises(JobError, match=r"needs 120\.0 TB of memory.*swarmstep join"):
         machine.room_for_batches(torch.device("cpu"), 10**13, 0)
 

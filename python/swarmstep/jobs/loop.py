@@ -3,22 +3,26 @@
 import functools
 import time
 from collections.abc import Callable
-from contextlib import suppress
-from typing import TYPE_CHECKING
+from enum import Enum, auto
+from typing import TYPE_CHECKING, TypeVar
 
 import torch
 
-from ..errors import JobError
 from ..peer.member import Invitation, Settings
+from ..peer.records import Batch
 from ..training.learner import Drawn, Learner
+from ..training.objective import InPasses
 from ..training.optimizer import Optimizer
-from . import machine, models, proof
+from . import machine, models, passes, proof
 from .cache import Shards
 from .consent import Preview
 from .description import LanguageModel
+from .fitting import Ways
 from .held_out import HeldOut
+from .ladder import Ladder
+from .passes import Way
 from .pauses import Pauses
-from .terminal import say
+from .terminal import first_line, say
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -26,10 +30,18 @@ if TYPE_CHECKING:
 _SKIP_S = 0.005
 """So that a peer does not spin through a shard that is lost."""
 _OUTAGE_POLL_S = 0.25
+_MEMORY_WAIT_S = 30
+_LOSS_SCALE, _LEAST_LOSS_SCALE = 65536.0, 64.0
+"""For float16. Once overflows have halved it below the second, small gradients would be lost."""
+
+_Result = TypeVar("_Result")
 
 
 class Trainer:
-    """A model on its device, with a batch size that fits. Raises `JobError` if the machine will not do."""
+    """A model on its device, in a way that fits. Raises `JobError` if the machine will not do.
+
+    If it `waits`, too little free memory is no such reason.
+    """
 
     def __init__(
         self,
@@ -39,25 +51,38 @@ class Trainer:
         device: str | None,
         batch_size: int | None,
         held_out: HeldOut | None = None,
+        waits: bool = False,
     ) -> None:
         self._shards, self._rows, self._held_out = shards, job.index.rows, held_out
         self._device = machine.find_device(device)
-        room = machine.room_for_batches(self._device, preview.parameters, preview.memory_bytes, preview.inner_bytes)
-        self._model: torch.nn.Module = models.build(models.configure(job.config))
+        fit = functools.partial(self._fit, preview, job, batch_size and min(batch_size, preview.target))
+        try:
+            self._model, self._ladder = _with_memory(fit) if waits else fit()
+        except (MemoryError, RuntimeError) as error:
+            raise machine.no_room_for_a_row() if machine.is_out_of_memory(error) else error from None
+        say(f"Training on {machine.name_of(self._device)}, with {self._ladder.way}. Ctrl-C leaves.")
+
+    def _fit(self, preview: Preview, job: LanguageModel, batch_size: int | None) -> tuple[torch.nn.Module, Ladder]:
+        machine.release_memory()
+        rooms = _rooms(self._device, preview)
+        model: torch.nn.Module = models.build(models.configure(job.config))
         # An earlier `init` did not check this, and this version of transformers may differ from the organiser's.
-        proof.check_objective(self._model, job.index)
+        proof.check_objective(model, job.index)
         models.expect_frozen_tensors()
-        self._model.to(self._device).train()
-        self._batch_size = min(batch_size or 0, preview.target) or machine.find_batch_size(
-            self._model, job.index.tokens_per_row, room, preview.target
-        )
-        say(f"Training on {machine.name_of(self._device)}, with a batch size of {self._batch_size}. Ctrl-C leaves.")
+        ways = Ways(model.to(self._device).train(), job.index)
+        for on_host, room in rooms.items():
+            if (way := ways.fastest(room, preview.target, batch_size)) is not None:
+                self._has_host_moments, way = on_host, ways.compiled(way)
+                machine.release_memory()
+                return model, Ladder(way, ways.leaner)
+        raise machine.no_room_for_a_row()
 
     def train(self, pauses: Pauses, last_epoch: float, invitation: Invitation, **settings: "Unpack[Settings]") -> None:
-        with Optimizer(self._model, invitation, **settings) as optimizer:
-            # The shards' hashes prove the rows, and `proof` the loss. Experiments would fetch shards at random.
-            learner = Learner(optimizer, self._loss, range(self._rows), self._batch_size, experiments=False)
+        with _with_memory(lambda: Optimizer(self._model, invitation, **settings)) as optimizer:
             rest = functools.partial(_rest, optimizer, last_epoch)
+            if optimizer._steps is not None:
+                optimizer._steps.has_host_moments = self._has_host_moments
+            learner = _with_memory(lambda: self._learner(optimizer), rest)
 
             def may_evaluate() -> bool:
                 pauses.wait(rest)
@@ -67,25 +92,58 @@ class Trainer:
             while optimizer.epoch < last_epoch:
                 if optimizer.ended:
                     say("If this peer holds the last checkpoint or votes, it stays until the run is closed.")
-                    optimizer.stay()
+                    _with_memory(optimizer.stay)
                 if optimizer.ended:
                     break
-                learner.batch_size = optimizer._terms.batch_size or learner.batch_size
+                way = self._ladder.next_way(optimizer._terms.batch_size)
+                learner.batch_size = way.batch_size
                 # After a pause the model is of an old epoch. Skipping loads the newest.
                 drawn = None if pauses.wait(rest) else learner.draw()
                 if drawn is None or (rows := self._fetch(drawn.rows, pauses, rest)) is None:
                     time.sleep(_SKIP_S)
-                    learner.skip()
+                    _with_memory(learner.skip, rest)
                     continue
                 optimizer._node.set_resting(False)
-                if not _fits(learner, Drawn(drawn, rows)):
-                    _halve_batches(learner, optimizer._terms.batch_size)
-                    learner.skip()
+                if (outcome := self._learn(learner, drawn, rows, way)) is _Outcome.NO_ROOM:
+                    _wait_for_memory(rest)
+                if outcome is not _Outcome.HANDED_IN:
+                    machine.release_memory()
+                    _with_memory(learner.skip, rest)
+                elif way.precision == torch.float16 and self._ladder.way.precision != torch.float16:
+                    learner = _with_memory(lambda: self._learner(optimizer), rest)
                 elif self._held_out is not None:
-                    with suppress(torch.cuda.OutOfMemoryError):
-                        self._held_out.report_if_due(self._model, optimizer, learner.batch_size, may_evaluate)
+                    self._evaluate(self._held_out, optimizer, 1 if way.in_pieces else way.rows, may_evaluate)
             counted = optimizer.status()["samples_counted"]
         say(f"Left the swarm at epoch {optimizer.epoch}. {counted:,} of your samples have counted.")
+
+    def _learner(self, optimizer: Optimizer) -> Learner:
+        scale = _LOSS_SCALE if (way := self._ladder.way).precision == torch.float16 else 1.0
+        # The shards' hashes prove the rows, and `proof` the loss. Experiments would fetch shards at random.
+        return Learner(optimizer, self._loss, range(self._rows), way.batch_size, loss_scale=scale, experiments=False)
+
+    def _learn(self, learner: Learner, ids: Batch, rows: torch.Tensor, way: Way) -> "_Outcome":
+        """Hands in the batch, unless this way has stopped working. The ladder then has the next."""
+        try:
+            loss = learner.learn(Drawn(ids, InPasses(rows, way.rows)))
+        except Exception as error:
+            if machine.is_out_of_memory(error):
+                return _Outcome.FAILED if self._ladder.step_down() else _Outcome.NO_ROOM
+            if not way.is_compiled or not passes.is_the_compilers(error):
+                raise
+            self._ladder.give_up(f"Compiling has failed ({first_line(error)})", is_compiled=False)
+            return _Outcome.FAILED
+        is_narrow = way.precision == torch.float16
+        if is_narrow and (learner.loss_scale < _LEAST_LOSS_SCALE or (loss is not None and not loss.isfinite())):
+            self._ladder.give_up("This model's values are too large for float16", precision=torch.float32)
+        return _Outcome.HANDED_IN
+
+    def _evaluate(self, held_out: HeldOut, optimizer: Optimizer, rows: int, may_go_on: Callable[[], bool]) -> None:
+        try:
+            held_out.report_if_due(self._model, optimizer, rows, may_go_on)
+        except (MemoryError, RuntimeError) as error:
+            if not machine.is_out_of_memory(error):
+                raise
+            say("Note: too little memory was free for the held-out loss.")
 
     def _fetch(self, numbers: list[int], pauses: Pauses, rest: Callable[[], bool]) -> torch.Tensor | None:
         """These rows, after waiting out any outage of the sources. `None` if they are to be left out."""
@@ -97,27 +155,52 @@ class Trainer:
         return None if has_waited and pauses.reason() else torch.from_numpy(rows)
 
     def _loss(self, model: torch.nn.Module, rows: torch.Tensor) -> tuple[torch.Tensor, int]:
-        return machine.loss_of(model, rows.to(self._device, non_blocking=True)), rows[:, 1:].numel()
+        # A copy from memory that is not pinned would wait for the pass before.
+        on_device = (rows.pin_memory() if self._device.type == "cuda" else rows).to(self._device, non_blocking=True)
+        with passes.applied(model, self._ladder.way):
+            return machine.loss_of(model, on_device), rows[:, 1:].numel()
 
 
-def _fits(learner: Learner, drawn: Drawn) -> bool:
-    """Hands in the batch, unless another program has taken the card's memory."""
-    try:
-        learner.learn(drawn)
-    except (MemoryError, RuntimeError) as error:
-        if machine.is_out_of_memory(error):
-            return False
-        raise
-    return True
+def _rooms(device: torch.device, preview: Preview) -> dict[bool, int]:
+    """The memory that is left for passes, by whether Adam's moments under local steps are kept on the host."""
+    rooms, refusal = {}, None
+    for on_host in (False, True) if preview.inner_bytes and machine.has_own_memory(device) else (False,):
+        moved = preview.inner_bytes * on_host
+        try:
+            needs = preview.parameters, preview.memory_bytes + moved, preview.inner_bytes - moved
+            rooms[on_host] = machine.room_for_batches(device, *needs)
+        except machine.NoRoomError as error:
+            refusal = error
+    if refusal is not None and not rooms:
+        raise refusal
+    return rooms
 
 
-def _halve_batches(learner: Learner, runs_size: int | None) -> None:
-    if runs_size is not None:
-        raise JobError(f"too little memory is free for this run's batches of {runs_size} rows: close other programs")
-    if learner.batch_size == 1:
-        raise machine.no_room_for_a_row()
-    learner.batch_size //= 2
-    say(f"The device ran out of memory. Going on with a batch size of {learner.batch_size}.")
+class _Outcome(Enum):
+    HANDED_IN = auto()
+    FAILED = auto()
+    NO_ROOM = auto()
+    """Not even in the leanest way."""
+
+
+def _with_memory(work: Callable[[], _Result], rest: Callable[[], bool] = lambda: True) -> _Result:
+    """Tries again for as long as other programs have the memory."""
+    while True:
+        try:
+            return work()
+        except (MemoryError, RuntimeError, machine.NoRoomError) as error:
+            if not machine.is_out_of_memory(error) and not isinstance(error, machine.NoRoomError):
+                raise
+        # Only here is the error gone, with the tensors that its frames held.
+        _wait_for_memory(rest)
+
+
+def _wait_for_memory(rest: Callable[[], bool]) -> None:
+    machine.release_memory()
+    say(f"Too little memory is free to train: close other programs. Trying again in {_MEMORY_WAIT_S} s.")
+    until = time.monotonic() + _MEMORY_WAIT_S
+    while rest() and time.monotonic() < until:
+        time.sleep(_OUTAGE_POLL_S)
 
 
 def _is_on(optimizer: Optimizer) -> bool:

@@ -1,5 +1,6 @@
 """Finds the device to train on, and a batch size that fits it."""
 
+import gc
 import os
 import re
 import shutil
@@ -14,14 +15,15 @@ import torch
 from torch import nn
 
 from ..errors import JobError
+from .allocations import Allocations
 from .terminal import first_line, say, size
 
 _BYTES_PER_PARAMETER = 12
 """Its value, its gradient, and the sum of an epoch's gradients, or under local steps its momentum."""
 _MARGIN = 0.1
-"""The share of what is needed that is kept free too, for the allocator's waste and a backward pass's scratch."""
-_BACKWARD_SLACK = 3
-"""A batch is taken to need so many times the memory that its forward pass saves."""
+"""The share of what is needed that is kept free too, for the allocator's waste and the kernels' scratch."""
+_ROWS_SLACK = 1.5
+"""More rows are taken to need so many times what they do. They gain little, and the host has other uses for memory."""
 _LONGEST_BATCH_S = 1.0
 """A batch that is under way when its epoch closes may be lost, so batches are kept short."""
 _FORWARD_PASSES_PER_BATCH = 3
@@ -34,6 +36,10 @@ _OTHER_BUILD = "https://pytorch.org/get-started/locally has a build for each kin
 _OWN_CGROUPS, _CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 _OUT_OF_MEMORY = re.compile("out of memory|allocate memory|not enough memory|ALLOC_FAILED|OUT_OF_DEVICE_MEMORY")
 _INSTEAD = "You can still help without training, with `swarmstep join`"
+
+
+class NoRoomError(JobError):
+    """Too little memory is free just now."""
 
 
 def find_device(named: str | None) -> torch.device:
@@ -81,6 +87,10 @@ def _why_no_card_is_seen() -> str | None:
     return f"PyTorch {torch.__version__} is built for the processor only, as pip's is on Windows. {_OTHER_BUILD}"
 
 
+def has_own_memory(device: torch.device) -> bool:
+    return device.type in _WITH_OWN_MEMORY
+
+
 def name_of(device: torch.device) -> str:
     if device.type in _WITH_OWN_MEMORY:
         return str(getattr(torch, device.type).get_device_name(device))
@@ -124,71 +134,106 @@ def is_out_of_memory(error: BaseException) -> bool:
 def room_for_batches(device: torch.device, parameters: int, peer_bytes: int, more_bytes: int = 0) -> int:
     """The memory that the model, `more_bytes` beside it and the peer will leave. Raises if they do not fit."""
     host, model_bytes = torch.device("cpu"), parameters * _BYTES_PER_PARAMETER + more_bytes
-    is_apart = device.type in _WITH_OWN_MEMORY
-    needs = {host: peer_bytes, device: model_bytes} if is_apart else {host: peer_bytes + model_bytes}
-    for place, needed in needs.items():
+    needs = (
+        [(host, peer_bytes), (device, model_bytes)] if has_own_memory(device) else [(host, peer_bytes + model_bytes)]
+    )
+    for place, needed in needs:
         if (free := free_bytes(place)) < needed:
             whose = "this machine" if place == host else "the graphics card"
-            raise JobError(f"this run needs {size(needed)} of memory, and {whose} has {size(free)} free. {_INSTEAD}")
+            raise NoRoomError(f"this run needs {size(needed)} of memory, and {whose} has {size(free)} free. {_INSTEAD}")
     return int(free / (1 + _MARGIN)) - needed
+
+
+def release_memory() -> None:
+    """Gives other programs what PyTorch has kept on the cards of tensors that are gone."""
+    gc.collect()
+    for backend in torch.cuda, torch.xpu:
+        if backend.is_initialized():
+            backend.empty_cache()
+    if torch.backends.mps.is_available():
+        torch.mps.empty_cache()
+
+
+def precision_of(device: torch.device) -> torch.dtype:
+    """The type in which it multiplies matrices fastest. Before GeForce 16 and 20 that is float32."""
+    capability = torch.cuda.get_device_capability(device) if device.type == "cuda" else (0, 0)
+    return torch.bfloat16 if capability >= (8, 0) else torch.float16 if capability >= (7, 0) else torch.float32
 
 
 def loss_of(model: nn.Module, rows: torch.Tensor) -> torch.Tensor:
     """With all the terms that the model's config asks for."""
-    with _autocast(rows):
-        loss: torch.Tensor = model(input_ids=rows, labels=rows, use_cache=False).loss
+    loss: torch.Tensor = model(input_ids=rows, labels=rows, use_cache=False).loss
     return loss
 
 
 def next_token_loss(model: nn.Module, rows: torch.Tensor) -> torch.Tensor:
     """With no other term, such as a mixture's balancing loss, so that models can be compared by it."""
-    with _autocast(rows):
+    is_narrow = precision_of(rows.device) == torch.bfloat16
+    with torch.autocast("cuda" if rows.is_cuda else "cpu", torch.bfloat16, enabled=is_narrow, cache_enabled=False):
         logits = model(input_ids=rows, use_cache=False).logits
     return nn.functional.cross_entropy(logits[:, :-1].flatten(0, 1).float(), rows[:, 1:].flatten())
 
 
-def _autocast(rows: torch.Tensor) -> torch.autocast:
-    has_bfloat16 = rows.is_cuda and torch.cuda.get_device_capability(rows.device) >= (8, 0)
-    return torch.autocast("cuda" if rows.is_cuda else "cpu", torch.bfloat16, enabled=has_bfloat16)
-
-
 def find_batch_size(model: nn.Module, tokens_per_row: int, room_bytes: int, target: int) -> int:
-    """The largest power of two that fits the memory, is quick, and is a small part of an epoch."""
-    row = torch.ones(1, tokens_per_row, dtype=torch.int64, device=next(model.parameters()).device)
-    if (one := _saved_bytes(model, row)) is None or one > room_bytes:
-        raise no_room_for_a_row()
-    if 2 * one > room_bytes or (two := _saved_bytes(model, row.repeat(2, 1))) is None:
+    """The rows of one pass: the largest power of two that fits, is quick, and is a small part of an epoch."""
+    rows, row = 1, _ones(model, 1, tokens_per_row)
+    # The first pass may be slow for being the first.
+    if all(2 * _seconds(model, row) > _LONGEST_BATCH_S for _ in range(2)):
         return 1
-    # The rest is saved once for a batch of any size, as autocast's copy of the weights is.
-    row_bytes = max(1, two - one)
-    fitting = (room_bytes - max(0, one - row_bytes)) // (_BACKWARD_SLACK * row_bytes)
-    rows, most = 1, min(fitting, target // _FEWEST_BATCHES_PER_EPOCH)
+    most = rows_that_fit(model, tokens_per_row, room_bytes, target // _FEWEST_BATCHES_PER_EPOCH)
     while 2 * rows <= most and 2 * _seconds(model, row.repeat(rows, 1)) <= _LONGEST_BATCH_S:
         rows *= 2
     return rows
 
 
-def no_room_for_a_row() -> JobError:
-    return JobError(f"too little memory is free to train on even one row: close other programs. {_INSTEAD}")
+def find_passes(model: nn.Module, rows: torch.Tensor, target: int) -> int:
+    """How many passes of such rows make a batch, by the same rules. The swarm's bookkeeping is done once for all."""
+    most = min(target // _FEWEST_BATCHES_PER_EPOCH // len(rows), _LONGEST_BATCH_S / max(_seconds(model, rows), 1e-6))
+    return 1 << max(int(most).bit_length() - 1, 0)
 
 
-def _saved_bytes(model: nn.Module, rows: torch.Tensor) -> int | None:
-    """What a forward pass keeps for the backward pass, if it fits. A host that runs out of memory may give no error."""
-    saved: dict[int, int] = {}
+def rows_that_fit(model: nn.Module, tokens_per_row: int, room_bytes: int, most: int) -> int:
+    """In one pass, and at least one. A size is tried before it is believed, as a peak grows unevenly with the rows."""
+    rows = 1
+    while rows < most:
+        needed = pass_bytes(model, _ones(model, more := min(2 * rows, most), tokens_per_row), room_bytes / _ROWS_SLACK)
+        if needed is None:
+            break
+        rows = more
+        if _ROWS_SLACK * needed * most / rows <= room_bytes:
+            return most
+    return rows
 
-    def note(tensor: torch.Tensor) -> torch.Tensor:
-        saved[tensor.untyped_storage().data_ptr()] = tensor.untyped_storage().nbytes()
-        return tensor.detach()
 
+def no_room_for_a_row() -> NoRoomError:
+    return NoRoomError(f"too little memory is free to train on even one row: close other programs. {_INSTEAD}")
+
+
+def pass_bytes(model: nn.Module, rows: torch.Tensor, room_bytes: float, is_alone: bool = False) -> int | None:
+    """The most that a pass takes beside the model and its gradients, if that fits.
+
+    A pass that `is_alone` in its batch needs less, as its gradients appear while its activations go.
+    """
+    trained = [it for it in model.parameters() if it.requires_grad]
+    gradient_bytes = sum(it.nbytes for it in trained)
     try:
-        with torch.autograd.graph.saved_tensors_hooks(note, lambda tensor: tensor):
-            loss_of(model, rows).item()
+        with Allocations(gradient_bytes + room_bytes) as allocations:
+            for it in [] if is_alone else trained:
+                it.grad = torch.zeros_like(it)
+            loss = loss_of(model, rows)
+            with torch.autocast(rows.device.type, enabled=False):
+                torch.autograd.backward(loss)
     except (MemoryError, RuntimeError) as error:
         if is_out_of_memory(error):
             return None
         raise
-    parameters = {parameter.untyped_storage().data_ptr() for parameter in model.parameters()}
-    return sum(count for address, count in saved.items() if address not in parameters)
+    finally:
+        model.zero_grad()
+    return int(allocations.peak_bytes - gradient_bytes)
+
+
+def _ones(model: nn.Module, rows: int, tokens_per_row: int) -> torch.Tensor:
+    return torch.ones(rows, tokens_per_row, dtype=torch.int64, device=next(model.parameters()).device)
 
 
 @torch.no_grad()

@@ -3,11 +3,15 @@
 A step may be of several batches. Muon adds them straight into its momentum, which so takes the room of an epoch's sum.
 """
 
-from collections.abc import Mapping
+import copy
+from collections.abc import Iterator, Mapping
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
+
+from ..model import devices
 
 NEWTON_SCHULZ = 3.4445, -4.775, 2.0315
 ITERATIONS = 5
@@ -18,13 +22,17 @@ class Rule:
     """All tensors here are flat `float32`."""
 
     def __init__(self, group: Mapping[str, Any], like: Tensor) -> None:
-        self.group, self.mean = group, torch.zeros_like(like)
+        self.group, self.device, self.mean = group, like.device, self._new_moment(like)
         self.mean_filled = 0.0
         """The share of `mean` that is not its first zeros."""
 
+    def _new_moment(self, like: Tensor) -> Tensor:
+        return torch.zeros_like(like)
+
     def follow(self, like: Tensor) -> None:
         """The loop may have moved the model."""
-        if self.mean.device != like.device:
+        if self.device != like.device:
+            self.device = like.device
             vars(self).update({name: it.to(like.device) for name, it in vars(self).items() if isinstance(it, Tensor)})
 
     def begin(self) -> None:
@@ -46,6 +54,10 @@ class Rule:
         step = self.direction(weight, is_taken).add_(values, alpha=self.group["weight_decay"])
         return step.mul_(rate * self.group["rate_scale"])
 
+    def pieces(self) -> Iterator[tuple[slice, "Rule"]]:
+        """Rules for parts of the tensor, whose steps are not taken. They may need their memory in mid-batch."""
+        yield slice(0, len(self.mean)), self
+
 
 class Muon(Rule):
     """Without Nesterov's term, which would need room for the step's own gradient."""
@@ -66,10 +78,16 @@ class Muon(Rule):
 
 
 class Adam(Rule):
-    def __init__(self, group: Mapping[str, Any], like: Tensor) -> None:
+    """If its moments `are_on_host` they cross the bus at each step, and the device needs no more than for Muon."""
+
+    def __init__(self, group: Mapping[str, Any], like: Tensor, are_on_host: bool) -> None:
+        self._are_on_host = are_on_host
         super().__init__(group, like)
-        self._square, self._square_filled = torch.zeros_like(like), 0.0
+        self._square, self._square_filled = self._new_moment(like), 0.0
         self._sum: Tensor | None = None
+
+    def _new_moment(self, like: Tensor) -> Tensor:
+        return torch.from_numpy(np.zeros(len(like), np.float32)) if self._are_on_host else super()._new_moment(like)
 
     def begin(self) -> None:
         self._sum = None
@@ -78,20 +96,37 @@ class Adam(Rule):
         self._sum = gradient * factor if self._sum is None else self._sum.add_(gradient, alpha=factor)
 
     def direction(self, weight: float, is_taken: bool) -> Tensor:
-        gradient = torch.zeros_like(self.mean) if self._sum is None else self._sum / weight
+        total = torch.zeros_like(self.mean, device=self.device) if self._sum is None else self._sum
+        result = total.div_(weight) if is_taken else total / weight
         beta1, beta2 = self.group["betas"]
-        mean, square = (self.mean, self._square) if is_taken else (self.mean.clone(), self._square.clone())
-        mean.lerp_(gradient, 1 - beta1)
-        square.mul_(beta2).addcmul_(gradient, gradient, value=1 - beta2)
         filled = 1 - beta1 * (1 - self.mean_filled), 1 - beta2 * (1 - self._square_filled)
+        for part in _parts(len(result)) if self._are_on_host else [slice(None)]:
+            gradient, kept = result[part], (self.mean[part], self._square[part])
+            mean, square = (it.to(self.device, copy=self._are_on_host or not is_taken) for it in kept)
+            mean.lerp_(gradient, 1 - beta1)
+            square.mul_(beta2).addcmul_(gradient, gradient, value=1 - beta2)
+            if is_taken and self._are_on_host:
+                kept[0].copy_(mean)
+                kept[1].copy_(square)
+            divisor = torch.div(square, filled[1], out=gradient).sqrt_().add_(self.group["eps"]).mul_(filled[0])
+            torch.div(mean, divisor, out=divisor)
         if is_taken:
             (self.mean_filled, self._square_filled), self._sum = filled, None
-        divisor = torch.div(square, filled[1], out=gradient).sqrt_().add_(self.group["eps"]).mul_(filled[0])
-        return torch.div(mean, divisor, out=divisor)
+        return result
+
+    def pieces(self) -> Iterator[tuple[slice, Rule]]:
+        for part in _parts(len(self.mean)):
+            piece = copy.copy(self)
+            vars(piece).update({name: it[part] for name, it in vars(self).items() if isinstance(it, Tensor)})
+            yield part, piece
 
 
-def rule_for(group: Mapping[str, Any], like: Tensor, shape: tuple[int, ...]) -> Rule:
-    return Muon(group, like, shape) if group["rule"] == "muon" else Adam(group, like)
+def _parts(length: int) -> list[slice]:
+    return [slice(start, start + devices.PIECE_VALUES) for start in range(0, length, devices.PIECE_VALUES)]
+
+
+def rule_for(group: Mapping[str, Any], like: Tensor, shape: tuple[int, ...], has_host_moments: bool = False) -> Rule:
+    return Muon(group, like, shape) if group["rule"] == "muon" else Adam(group, like, has_host_moments)
 
 
 def orthogonalised(matrices: Tensor) -> Tensor:

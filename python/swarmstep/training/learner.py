@@ -89,6 +89,10 @@ class Learner:
                 # The swarm may have moved on meanwhile.
                 optimizer.restore()
 
+    @property
+    def loss_scale(self) -> float:
+        return self._objective.scale
+
     def train(self) -> Iterator[Tensor | None]:
         try:
             with closing(self.batches()) as batches:

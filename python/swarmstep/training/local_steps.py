@@ -41,6 +41,10 @@ class _EditedError(Exception):
 class LocalSteps(Sums):
     """Its sums hold only the averaged buffers. The rest of a contribution is read from the `weights` when it is cut."""
 
+    has_host_moments = False
+    """Spares a card 8 bytes for each of Adam's parameters, for two trips over the bus at each step. `swarmstep train`
+    turns it on before the first batch, if the model would not fit otherwise. See journal/small-cards.md."""
+
     def __init__(self, node: _core.Node, run: Run, weights: OwnWeights) -> None:
         self._run, self._weights, self._aim = run, weights, run.local_steps or 1
         self._tensors = {it.offset: it for it in run.tensors if it.size}
@@ -138,7 +142,8 @@ class LocalSteps(Sums):
         values, length = self._weights.find(), 0.0
         for offset, tensor in ((offset, it) for offset, it in self._tensors.items() if offset in values):
             if offset not in self._rules:
-                self._rules[offset] = rule_for(self._run.groups[tensor.group or 0], values[offset], tensor.shape)
+                group = self._run.groups[tensor.group or 0]
+                self._rules[offset] = rule_for(group, values[offset], tensor.shape, self.has_host_moments)
             self._rules[offset].follow(values[offset])
         if self._is_just_cut:
             # Most often the epoch closes without this batch.
@@ -154,7 +159,7 @@ class LocalSteps(Sums):
                 if not self._waiting_weight:
                     rule.begin()
                 if offset in gradients:
-                    rule.add(gradients[offset].to(rule.mean.device), factor)
+                    rule.add(gradients[offset].to(rule.device), factor)
             self._waiting_weight += weight
         if self.pace.add(verdict.samples) and self._waiting_weight:
             for offset, rule in self._rules.items():
@@ -202,10 +207,12 @@ class LocalSteps(Sums):
         rate = self._rate() * min(self.pace.waiting / self.pace.each, 1.0)
         for offset, rule in self._rules.items():
             values = self._weights.read(offset)
-            if self._waiting_weight:
-                values = values.to(rule.mean.device)
-                values = values - rule.step(values, rate, self._waiting_weight, is_taken=False)
-            yield offset, values
+            if not self._waiting_weight:
+                yield offset, values
+                continue
+            for part, piece in rule.pieces():
+                own = values[part].to(rule.device)
+                yield offset + part.start, own - piece.step(own, rate, self._waiting_weight, is_taken=False)
 
 
 def _length(tensors: list[Tensor]) -> float:

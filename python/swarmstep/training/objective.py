@@ -31,6 +31,13 @@ class Mean(NamedTuple):
     """A tensor stays one, since reading it would wait for its device."""
 
 
+class InPasses(NamedTuple):
+    """A batch that is computed a few rows at a time. Its rows must all count alike, and none may be left out."""
+
+    rows: Tensor
+    rows_per_pass: int
+
+
 class Objective:
     def __init__(self, model: nn.Module, loss: Loss, loss_scale: float) -> None:
         if not callable(loss):
@@ -50,6 +57,12 @@ class Objective:
         self.clear()
         if batch is None:
             return None
+        result = self._call(batch)
+        if any(it.grad is not None for it in self.parameters.values()):
+            raise LossError("the loss function has made gradients: return the loss, and do not call backward()")
+        return None if result is None else _checked(result)
+
+    def _call(self, batch: Any) -> object:
         if not self.model.training:
             # As `from_pretrained` or an evaluation has left it.
             self.model.train()
@@ -58,15 +71,18 @@ class Objective:
         # An evaluation inside the same autocast region would have left casts that no gradient flows through.
         torch.clear_autocast_cache()
         with torch.enable_grad():
-            result = self._loss(self.model, batch, **{"epoch": self.epoch} if self._takes_epoch else {})
-        if any(it.grad is not None for it in self.parameters.values()):
-            raise LossError("the loss function has made gradients: return the loss, and do not call backward()")
-        return None if result is None else _checked(result)
+            return self._loss(self.model, batch, **{"epoch": self.epoch} if self._takes_epoch else {})
 
     def backward(self, batch: Any, factor: float = 1.0) -> Mean | None:
         """As `forward`, and leaves in the model the gradient of the mean, times `scale` and `factor`."""
-        if (mean := self.forward(batch)) is None:
-            return None
+        if isinstance(batch, InPasses):
+            self.clear()
+            shares = [(it, len(it) / len(batch.rows)) for it in torch.split(batch.rows, batch.rows_per_pass)]
+            means = [(self._differentiate(_checked(self._call(it)), factor * share), share) for it, share in shares]
+            return Mean(torch.stack([it.loss * share for it, share in means]).sum(), sum(it.count for it, _ in means))
+        return None if (mean := self.forward(batch)) is None else self._differentiate(mean, factor)
+
+    def _differentiate(self, mean: Mean, factor: float) -> Mean:
         loss, factor = mean.loss, factor * self.scale
         if loss.requires_grad:
             with torch.enable_grad(), torch.autocast(loss.device.type, enabled=False):
