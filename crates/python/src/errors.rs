@@ -58,8 +58,9 @@ pub fn of_folder(error: impl std::error::Error) -> PyErr {
 pub fn of_rows(error: RowsError) -> PyErr {
     match error {
         RowsError::Batch { .. } => PyValueError::new_err(error.to_string()),
-        RowsError::TooFew { .. } | RowsError::NotTheRuns { .. } | RowsError::TooManyGaps { .. } => {
-            DataSetError::new_err(error.to_string())
-        }
+        RowsError::TooFew { .. }
+        | RowsError::NotTheRuns { .. }
+        | RowsError::Undeclared
+        | RowsError::TooManyGaps { .. } => DataSetError::new_err(error.to_string()),
     }
 }

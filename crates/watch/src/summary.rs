@@ -66,6 +66,7 @@ fn why_dropped(reason: DropReason) -> &'static str {
         DropReason::MixedLosses => "the loop began or ceased to accumulate batches",
         DropReason::Interrupted => "an error or an interrupt cut a step short",
         DropReason::Repeated => "the rows or the gradient were repeated",
+        DropReason::NotDealt => "they were larger than a stranger's share of an epoch, or had other rows than its own",
         DropReason::MissedEpoch => "the epoch closed first, or left the contribution out",
     }
 }

@@ -75,6 +75,11 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
     shared(charter, in_round * (adding_s + encoding_s(format, given)))
 }
 
+/// Decoding each of these parts by itself, for its length.
+pub fn measure<'a>(charter: &Charter, parts: impl Iterator<Item = &'a Payload>) -> Duration {
+    shared(charter, parts.map(|part| part.value_count() as f64 * Rates::of(part.format()).decode_ns).sum::<f64>() / 1e9)
+}
+
 /// The optimizer on one shard. Four cores are twice as fast as one on a lone shard. On several they are 2.6 times as fast
 /// for the median owner, and 1.7 times for the slowest tenth.
 pub fn optimize(charter: &Charter, shard: &Shard) -> Duration {

@@ -30,6 +30,10 @@ impl Taint {
         Self { lies: length, liars: 1 << (liar % 64), ..Self::default() }
     }
 
+    pub fn times(self, factor: f32) -> Self {
+        Self { sound: self.sound * factor, heaviest: self.heaviest * factor, lies: self.lies * factor, ..self }
+    }
+
     pub fn plus(self, other: Self) -> Self {
         let (sound, lies) = (self.sound + other.sound, self.lies + other.lies);
         Self { sound, heaviest: self.heaviest.max(other.heaviest), lies, liars: self.liars | other.liars }

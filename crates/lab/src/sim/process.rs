@@ -181,10 +181,11 @@ impl Process {
                 Some(self.trainer.gather(charter, accumulator, &contribution)?),
                 costs::gather(charter, contribution.format),
             ),
-            Work::Sum { columns, divisor, stage, ref charter, .. } => {
+            Work::Sum { columns, senders, divisor, stage, ref charter, .. } => {
                 let format = charter.codec.format(stage);
-                let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
-                (sums, costs::sum(charter, &columns, format))
+                let sums = columns.iter().map(|parts| symbol::sum(&symbol::shrunk(parts, &senders), divisor, format));
+                let measured = columns.iter().flat_map(|parts| &parts[..senders.len()]);
+                (sums.collect(), costs::sum(charter, &columns, format) + costs::measure(charter, measured))
             }
             Work::Measure { parts, .. } => {
                 let mean = Mean::of(charter, &parts)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Span, Weight};
-use swarmstep_tensor::{Format, Hash, Model, Stage};
+use swarmstep_tensor::{Format, Hash, Model, Sender, Stage, shrinking};
 
 use super::amendments::{StepSettings, step_settings};
 use super::exposure::{Held, Taint};
@@ -182,6 +182,19 @@ pub fn gradient(charter: &Charter, makeup: Makeup, named: Option<Format>, poison
         chunk.with(Taint::honest(makeup.weight.get() as f32))
     };
     (0..model.gradient_chunks()).map(chunk).collect()
+}
+
+/// As [`swarmstep_tensor::shrunk`]. A part's length is its peak, and its format's noise.
+pub fn shrunk(parts: &[Payload], senders: &[Sender]) -> Vec<Payload> {
+    let length = |part: &Payload| f64::from(part.peak() * (1.0 + part.format().added_variance()).sqrt());
+    let factors = shrinking(senders, &Vec::from_iter(parts.iter().take(senders.len()).map(length)));
+    let shrink = |(part, factor): (&Payload, f32)| match Symbol::of(part) {
+        _ if factor == 1.0 => part.clone(),
+        it => {
+            Symbol::new(it.index, it.meaning, it.value_count, it.format, it.peak * factor).with(it.taint.times(factor))
+        }
+    };
+    parts.iter().zip(factors.into_iter().chain(std::iter::repeat(1.0))).map(shrink).collect()
 }
 
 /// The parts added from left to right; `None` if there are none or their lengths differ, as with real chunks.

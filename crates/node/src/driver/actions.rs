@@ -108,10 +108,10 @@ impl Driver {
             Work::Gather { accumulator, contribution, charter } => {
                 self.train(training::Task::Gather(job, accumulator, contribution, charter))
             }
-            Work::Sum { indices, columns, divisor, stage, charter } => {
+            Work::Sum { indices, columns, senders, divisor, stage, charter } => {
                 let columns =
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
-                self.summing.submit(summing::Task { job, columns, divisor, stage, charter });
+                self.summing.submit(summing::Task { job, columns, senders, divisor, stage, charter });
             }
             Work::Measure { parts, less_noise } => {
                 self.shard_jobs.push(Job { id: job, parts: parts.into(), goal: Goal::Length { less_noise } })

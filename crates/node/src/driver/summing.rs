@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, JobId, Weight};
-use swarmstep_tensor::{Model, Stage};
+use swarmstep_tensor::{Model, Sender, Stage, shrunk};
 
 use super::cores;
 use super::optimizing::Pool;
@@ -17,6 +17,7 @@ use crate::{Counters, StopError};
 pub(super) struct Task {
     pub job: JobId,
     pub columns: Vec<(u32, Vec<Page>)>,
+    pub senders: Vec<Sender>,
     pub divisor: Option<Weight>,
     pub stage: Stage,
     pub charter: Arc<Charter>,
@@ -32,7 +33,7 @@ enum SumError {
 
 pub(super) fn spawn(model: &Model, counters: Arc<Counters>, reports: &Reports) -> io::Result<Worker<Task>> {
     let pool = (cores::threads_here(model) > 1).then(|| Pool::start(model, "sums")).transpose()?;
-    Worker::spawn("sums", reports, move |Task { job, columns, divisor, stage, charter }, reports| {
+    Worker::spawn("sums", reports, move |Task { job, columns, senders, divisor, stage, charter }, reports| {
         cores::give_way();
         let parts: usize = columns.iter().map(|(_, parts)| parts.len()).sum();
         // Each column's parts are let go as soon as they are summed.
@@ -40,7 +41,7 @@ pub(super) fn spawn(model: &Model, counters: Arc<Counters>, reports: &Reports) -
             let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
             let even =
                 parts.first().is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
-            let sum = || measured(charter.sum(index, &parts, divisor, stage));
+            let sum = || measured(charter.sum(index, &shrunk(parts, &senders), divisor, stage));
             even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
         };
         let sums = timed(format!("summing {parts} parts of {} chunks", columns.len()), || match &pool {

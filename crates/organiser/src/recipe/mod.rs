@@ -5,6 +5,7 @@ mod fingerprint;
 mod job;
 mod local_steps;
 mod muon;
+mod open;
 mod origin;
 mod published;
 mod resume;
@@ -153,7 +154,6 @@ impl Recipe {
             .map(|name| fingerprint::read(&folder.join(name.get_ref()), rows).map_err(|flaw| Mistake::at(name, flaw)));
         let fingerprint = fingerprint.transpose()?;
         let local_steps = local_steps::resolve(&file)?;
-        let open = file.open.as_ref().is_some_and(|open| *open.get_ref());
         let staleness = match checked(file.staleness.as_ref(), "staleness", "0 or 1", |&epochs| epochs <= 1)? {
             None if local_steps.is_none() => None,
             None | Some(0) => Some(Staleness::Zero),
@@ -195,6 +195,7 @@ impl Recipe {
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
             tensors::sort(&file, &weights, &aliases)?;
+        let open = open::resolve(&file, target, !averaged.is_empty())?;
         let lay_out = |(mut tensors, mut groups)| {
             for Fixed { name, shape, dtype } in &averaged {
                 let append = if dtype.is_float() { buffers::append } else { buffers::append_integers };

@@ -1,17 +1,19 @@
 //! The leader of a group's key, who is also the group's proposer. A group is whoever has checked in here.
 
+mod strangers;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
+pub(crate) use self::strangers::Strangers;
 use super::allowance::Allowance;
 use super::leading::{MAX_ENTRIES, Tenure, Told};
 use super::member::ENDING_SILENCE;
 use super::outliers::Outliers;
 use super::reducer::{REPORT_PATIENCE, Reducer};
 use super::round_leader::{Dropouts, few_in_group};
-use super::strangers;
 use crate::runtime::context::Context;
 use crate::training::quota;
 use crate::training::quota::Size;
@@ -105,6 +107,7 @@ pub(crate) struct GroupLeader {
     allowance: Allowance<{ MAX_CONTRIBUTIONS * MAX_SPANS }>,
     reducer: Reducer,
     outliers: Outliers,
+    strangers: Strangers,
     /// When each member's upload was first about to end.
     ending_at: BTreeMap<PeerId, Time>,
     /// The offers that every owner has or is about to, but for those that are `excluded` because they are outliers or another group has
@@ -127,6 +130,7 @@ impl GroupLeader {
             allowance: Allowance::default(),
             reducer: Reducer::new(seat, layout),
             outliers: Outliers::new(&cx.charter),
+            strangers: Strangers::default(),
             ending_at: BTreeMap::new(),
             complete: Vec::new(),
             excluded: Vec::new(),
@@ -136,10 +140,7 @@ impl GroupLeader {
     }
 
     pub fn on_check_in(&mut self, cx: &mut Context, plan: &Plan, terms: Terms, from: PeerId, mut check_in: CheckIn) {
-        if check_in.entry.info.is_stranger() {
-            strangers::believe(&mut check_in);
-        }
-        let entry = &mut check_in.entry;
+        let entry = &check_in.entry;
         if entry.offered.len() > MAX_CONTRIBUTIONS
             || !cx.is_own(from, &entry.info)
             || entry.links.len() > MAX_LINKS
@@ -150,6 +151,8 @@ impl GroupLeader {
         if self.entries.len() >= MAX_ENTRIES && !self.entries.contains_key(&from) {
             return;
         }
+        self.strangers.believe(cx, plan, &mut check_in);
+        let entry = &mut check_in.entry;
         for complaints in [&mut entry.stuck_in_group, &mut entry.stuck_in_swarm] {
             complaints.truncate(MAX_COMPLAINTS);
             complaints.shrink_to_fit();
@@ -169,7 +172,7 @@ impl GroupLeader {
             let mut norms = entry.norms.offered.iter().copied();
             offered.retain(|contribution| {
                 let (id, norm) = (contribution.id(), norms.next().flatten());
-                let is_admitted = self.admit(cx, terms, from, id, contribution);
+                let is_admitted = self.admit(cx, terms, &entry.info, id, contribution);
                 if is_admitted {
                     self.outliers.enter(id, from.key, norm.unwrap_or(Norm::ZERO));
                 }
@@ -208,16 +211,31 @@ impl GroupLeader {
     /// Those of the members on whom the swarm can count.
     pub fn means(&self) -> impl Iterator<Item = Means> {
         let sound = self.entries.values().filter(|it| it.seat.is_some() && !self.outliers.expects(&it.check_in.entry));
-        sound.filter_map(|entry| entry.means)
+        sound.filter_map(|entry| {
+            let means = entry.means?;
+            Some(Means { rate: self.strangers.rate_of(entry.info(), means.rate.into())? as f32, ..means })
+        })
     }
 
     /// Whether a contribution may count here.
-    fn admit(&mut self, cx: &mut Context, terms: Terms, from: PeerId, id: Hash, contribution: &Contribution) -> bool {
+    fn admit(
+        &mut self,
+        cx: &mut Context,
+        terms: Terms,
+        member: &PeerInfo,
+        id: Hash,
+        contribution: &Contribution,
+    ) -> bool {
+        let from = member.contact.id;
         if self.offers.contains_key(&id) {
             return true;
         }
         let before = self.offers.values().filter(|(contributor, _)| *contributor == from);
         let spans = before.clone().map(|(_, offer)| offer.spans.len()).sum::<usize>() + contribution.spans.len();
+        if !self.strangers.allow(member, before.clone().map(|(_, offer)| offer.samples()).sum(), contribution) {
+            cx.refuse(Some(from), Refusal::NotDealt);
+            return false;
+        }
         let is_own = contribution.contributor == from.key;
         if !is_own || before.count() >= MAX_CONTRIBUTIONS || !self.allowance.set(cx, from, spans) {
             cx.refuse(Some(from), Refusal::Malformed);
@@ -230,6 +248,7 @@ impl GroupLeader {
             return false;
         }
         self.offers.insert(id, (from, contribution.clone()));
+        self.strangers.enter(id, member);
         self.reducer.fix();
         true
     }
@@ -250,6 +269,7 @@ impl GroupLeader {
         };
         self.reducer.set_churn(word.dropouts.churn, kept.max(few));
         self.await_uploads(cx, word);
+        self.watch_strangers(cx, word);
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_barren(|seat| word.ask.exclude.contains(&Hash(plan.contact(seat).id.key.0)));
@@ -267,7 +287,9 @@ impl GroupLeader {
     fn await_uploads(&mut self, cx: &Context, &Word { head_start, report_gap, .. }: &Word) {
         let mut awaited = Vec::new();
         for (&id, (contributor, _)) in &self.offers {
-            let Some(entry) = self.entries.get(contributor) else { continue };
+            let Some(entry) = self.entries.get(contributor).filter(|it| self.strangers.counts_on(it.info())) else {
+                continue;
+            };
             // To take one back costs a whole sum, so it may fall behind by that long.
             let allowed = if self.ending_at.contains_key(contributor) { 2 * head_start } else { head_start };
             let patience = ENDING_SILENCE + report_gap + cx.inbound_head_of_line(*contributor);
@@ -285,7 +307,13 @@ impl GroupLeader {
     fn reduce(&mut self, cx: &Context, ask: &Ask, churn: Churn) {
         self.excluded.clone_from(&ask.exclude);
         self.excluded.extend(self.outliers.contributions());
-        let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.may_name(*id);
+        let may_name = |id: &Hash| !self.excluded.contains(id) && self.reducer.may_name(*id);
+        let trusted = self.offers.iter().filter(|(id, _)| !self.strangers.has(id) && may_name(id));
+        let unfit = self.unfit_beside(trusted.map(|(_, (_, offer))| offer.amount()));
+        let waits = unfit.is_none();
+        self.excluded.extend(unfit.into_iter().flatten());
+        let counts =
+            |id: &Hash| !(self.excluded.contains(id) || waits && self.strangers.has(id)) && self.reducer.may_name(*id);
         let (mut samples, mut spans) = (Samples(0), 0);
         self.complete.clear();
         for (&id, (_, offer)) in self.offers.iter().filter(|(id, _)| counts(id)) {
@@ -303,7 +331,7 @@ impl GroupLeader {
         let wanted = ask.samples.min(cx.charter.target);
         if named < wanted && named < self.samples_in(&self.complete) && !is_recent {
             self.named_at = cx.now;
-            self.reducer.name(Some(Set { inputs: self.without_surplus(wanted), divisor: None }));
+            self.reducer.name(Some(Set { inputs: self.with_yardsticks(self.without_surplus(wanted)), divisor: None }));
         }
         let set = self.reducer.set().map(Set::id);
         self.receipt.take_if(|(_, receipt)| receipt.vouchers.first().map(|voucher| voucher.set) != set);
@@ -332,10 +360,6 @@ impl GroupLeader {
         inputs.sort_unstable();
         quota::trim(&mut inputs, wanted, |&(_, _, samples, batch)| Size { samples, batch });
         self.complete.iter().copied().filter(|id| inputs.iter().any(|(_, kept, ..)| kept == id)).collect()
-    }
-
-    fn trusted(&self) -> impl Iterator<Item = &Entry> + Clone {
-        self.entries.values().filter(|entry| !entry.check_in.entry.info.is_stranger())
     }
 
     /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
@@ -428,7 +452,9 @@ impl GroupLeader {
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         let newcomers = if cx.one_state { self.dialable_newcomers() } else { Vec::new() };
         let strong = plan.strong_uplink(self.group);
-        let rate = |entry: &Entry| entry.rate.filter(|_| !self.outliers.expects(&entry.check_in.entry));
+        let rate = |entry: &Entry| {
+            self.strangers.rate_of(entry.info(), entry.rate.filter(|_| !self.outliers.expects(&entry.check_in.entry))?)
+        };
         let total_rate: f64 = self.entries.values().filter_map(rate).sum();
         let is_closing = matches!(word.outlook, Outlook::Closing | Outlook::Drafted);
         let mut outliers = if is_closing { [&self.outlying_peers()[..], word.outliers].concat() } else { Vec::new() };
@@ -506,7 +532,10 @@ impl GroupLeader {
     pub fn counts(&self) -> Counts {
         let entries = self.entries.values().map(|entry| &entry.check_in.entry);
         let lagging = entries.clone().filter(|entry| entry.lag.is_some());
-        let lagging = lagging.map(|entry| Lagging { lag: entry.lag, is_seated: entry.seated || entry.ready });
+        let lagging = lagging.map(|entry| Lagging {
+            lag: entry.lag,
+            is_seated: (entry.seated || entry.ready) && !entry.info.is_stranger(),
+        });
         let stuck: BTreeSet<Seat> = entries.clone().flat_map(|entry| entry.stuck_in_swarm.iter().copied()).collect();
         Counts {
             offered: Samples(
@@ -526,12 +555,13 @@ impl GroupLeader {
     /// The members that are fit for the next roster, each with whether it is seated.
     pub fn roll(&self) -> impl Iterator<Item = (&PeerInfo, bool)> {
         let ready = self.entries.values().filter(|entry| entry.check_in.entry.ready);
-        ready.map(|entry| (&entry.check_in.entry.info, entry.seat.is_some()))
+        self.absent_defaulters().map(|info| (info, true)).chain(ready.map(|entry| (entry.info(), entry.seat.is_some())))
     }
 
     /// See [`GroupTally::links`].
     pub fn links(&self) -> Vec<Vec<Seat>> {
-        let links = self.roll().map(|(info, _)| self.entries[&info.contact.id].check_in.entry.links.clone());
+        let links = self.roll().map(|(info, _)| self.entries.get(&info.contact.id));
+        let links = links.map(|entry| entry.map_or(Vec::new(), |entry| entry.check_in.entry.links.clone()));
         Some(Vec::from_iter(links)).filter(|all| all.iter().any(|links| !links.is_empty())).unwrap_or_default()
     }
 
@@ -544,18 +574,22 @@ impl GroupLeader {
     pub fn tally(&self, cx: &Context, horizon: Duration) -> GroupTally {
         let arrived = Vec::from_iter(self.complete.iter().copied().filter(|&id| self.reducer.is_complete(id)));
         let (mut first, mut extra) = (vec![(Duration::ZERO, self.samples_in(&arrived))], Vec::new());
+        let (strangers, trusted_in) = (&self.strangers, self.first_trusted_in(cx));
         let under_way = self.offers.iter().filter(|(id, _)| !arrived.contains(id) && !self.excluded.contains(id));
         for (_, (contributor, contribution)) in under_way {
             let sending = |entry: &&Entry| entry.check_in.entry.offered.contains(contribution);
             let Some(entry) = self.entries.get(contributor).filter(sending) else { continue };
-            first.push((entry.upload_left(cx), contribution.samples()));
+            let arrival = (entry.upload_left(cx), contribution.samples());
+            first.extend(strangers.count((entry.info(), Samples(0)), trusted_in, [arrival]));
         }
         let mut next = Vec::new();
         for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {
             let next_pace = self.pace_of(entry).and(entry.check_in.next_pace);
-            next.extend(next_pace.iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, FIRST_HORIZON)));
+            let arrivals = next_pace.iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, FIRST_HORIZON));
+            next.extend(strangers.count((entry.info(), Samples(0)), trusted_in.map(|_| Duration::ZERO), arrivals));
             let curve = if entry.has_cut { &mut extra } else { &mut first };
-            curve.extend(self.pace_of(entry).iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
+            let arrivals = self.pace_of(entry).into_iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon));
+            curve.extend(strangers.count((entry.info(), entry.offered()), trusted_in, arrivals));
         }
         GroupTally {
             counts: self.counts(),

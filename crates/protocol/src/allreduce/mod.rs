@@ -23,4 +23,3 @@ pub(crate) mod past;
 pub(crate) mod placement;
 pub(crate) mod reducer;
 pub(crate) mod round_leader;
-mod strangers;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::{Hash, Sender, Stage};
 
 use super::keeper::Keeper;
 use super::placement;
@@ -50,6 +50,8 @@ pub(crate) struct Owner {
     arrivals: Vec<(Hash, PeerId)>,
     /// The samples and the weight of each input. Its id covers both, so every sender of its parts has said the same.
     amounts: BTreeMap<Hash, Amount>,
+    /// In an open run, who sent each contribution.
+    contributors: BTreeMap<Hash, Sender>,
     /// The inputs of which each peer has sent parts, oldest first.
     inputs_from: BTreeMap<PeerId, Vec<Hash>>,
     /// Whether churn has been high in this round. To lose its chunks then says nothing of its link.
@@ -139,6 +141,12 @@ impl Owner {
         self.inputs_from.entry(from).or_default().extend(new.then_some(input));
         if self.amounts.insert(input, amount).is_none() {
             self.arrivals.push((input, from));
+            if cx.charter.is_open() && part.level == Level::Group {
+                let discount = f64::from(part.format.map_or(1.0, |format| format.discount()));
+                let gain = discount / f64::from(1.0 + payload.format().added_variance()).sqrt();
+                let sender = Sender { is_trusted: cx.trusts(from), weight: amount.weight().get() * discount, gain };
+                self.contributors.insert(input, sender);
+            }
         }
         if let Entry::Vacant(place) =
             self.parts.entry(input).or_default().entry(from.key).or_default().entry(part.index)
@@ -218,7 +226,10 @@ impl Owner {
             left.map_while(|(nth, &index)| Some((index, self.column(set, nth)?))).take(most).unzip();
         if !indices.is_empty() {
             let divisor = set.divisor.map(|_| amount.weight());
-            let work = Work::Sum { indices: indices.clone(), columns, divisor, stage, charter: cx.charter.clone() };
+            let senders = Vec::from_iter(set.inputs.iter().filter_map(|input| self.contributors.get(input).copied()));
+            let senders = if senders.iter().all(|sender| sender.is_trusted) { Vec::new() } else { senders };
+            let work =
+                Work::Sum { indices: indices.clone(), columns, senders, divisor, stage, charter: cx.charter.clone() };
             self.summing = Some((cx.run(work), id, amount, indices));
         }
     }

@@ -50,7 +50,7 @@ fn right_to(message: &Message) -> Right {
 fn right_in_round(message: &RoundMessage) -> Right {
     use RoundMessage::*;
     match message {
-        // The group's leader believes little of these. See `allreduce/strangers.rs`.
+        // The group's leader believes little of these. See `allreduce/group_leader/strangers.rs`.
         CheckIn(_) | Means(_) => Right::Tell,
         Notice(_) | Tally(_) | Brief(_) | Redirect(..) | Draft(_) | Bequest(_) | Rehearsed(..) | Paxos(_) => {
             Right::None

@@ -700,7 +700,11 @@ impl Peer {
         })?;
         let chunk = self.replica.offered()?.state.first()?.clone();
         let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id) && !self.cx.detours.lead_to(mate.id));
-        let heard = heard.filter(|mate| self.uplink.is_open_to(&self.cx, mate.id));
+        // A stranger could be slow to acknowledge, and so spoil the measurement.
+        let is_trusted = |mate: &&Contact| round.plan.info_of(&mate.id.key).is_none_or(|it| !it.is_stranger());
+        let any_trusted = heard.clone().any(|mate| is_trusted(&mate));
+        let heard =
+            heard.filter(|mate| self.uplink.is_open_to(&self.cx, mate.id) && (is_trusted(mate) || !any_trusted));
         let loads = heard.filter_map(|mate| Some((self.uplink.load_on(&self.cx, mate.id)?, *mate)));
         let (_, mate) = loads.min_by_key(|(load, mate)| (*load, mate.id.incarnation ^ self.cx.me.id.incarnation))?;
         self.uplink.send(&mut self.cx, mate, Label::Filler, chunk);

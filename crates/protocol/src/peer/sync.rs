@@ -215,7 +215,7 @@ impl Peer {
         self.keeper.follow(self.cx.me.id.key, &self.replica.chain);
         if let Some((plan, age)) = plan {
             self.keeper.recall(&mut self.cx);
-            self.cx.strangers.on_new_round();
+            self.cx.strangers.on_new_round(tip.epoch, &plan.roster);
             let (id, fresh) = (plan.id, !self.desk.entered.contains(&plan.id));
             self.desk.entered.extend(fresh.then_some(id));
             self.desk.entered.drain(..self.desk.entered.len().saturating_sub(MAX_ENTERED));
@@ -235,6 +235,7 @@ impl Peer {
                 age,
             );
             left.iter().for_each(|left| round.succeed(&self.cx, left));
+            self.training.ration = self.cx.stranger.map(|_| round.own_ration(&self.cx));
             self.desk.has_sat |= round.seat.is_some();
             self.round = Some(round);
             self.deliver_strays(id);

@@ -44,6 +44,7 @@ use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerKey, Samples, Seat};
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
+use crate::types::ration::{self, Deal, Ration};
 use crate::types::roster::Roster;
 use crate::types::schedule::{Ladder, Means, Planner, Schedule};
 use crate::types::seal::{Seal, UncheckedSeal};
@@ -81,6 +82,8 @@ pub(crate) struct Round {
     /// If the codec leaves a choice of formats.
     ladder: Option<Ladder>,
     pub past: Past,
+    /// The most samples of a stranger by this round, and by the one in which it may have begun to compute them.
+    rations: [Samples; 2],
     timetable: Timetable,
     workload: Workload,
     /// See [`time_to_serve`](Self::time_to_serve).
@@ -139,6 +142,7 @@ impl Round {
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
             ladder: Ladder::new(&cx.charter, plan.roster.0.len(), chain.last_update().and_then(formats::median_share)),
             past: Past::default(),
+            rations: [ration::samples(&cx.charter, &plan, chain.last_update()), Samples(0)],
             workload: Workload::default(),
             serving: Duration::ZERO,
             timetable: Timetable::new(cx.now, &cx.charter, &plan, None),
@@ -174,6 +178,7 @@ impl Round {
     pub fn succeed(&mut self, cx: &Context, left: &Self) {
         let was_long = cx.now - left.vouched_at > LONG_ROUND && cx.now - left.alive_at() >= LIVELY_FOR;
         let is_same_epoch = left.parent.hash() == self.parent.hash();
+        self.rations[1] = left.rations[0].max(if is_same_epoch { left.rations[1] } else { Samples(0) });
         let long_rounds = if is_same_epoch { left.past.long_rounds + u32::from(was_long) } else { 0 };
         let had_uploads = left.member.contributions.has_started()
             || left.member.owner.has_parts()
@@ -195,6 +200,11 @@ impl Round {
             let sum_bytes = left.member.owner.slice().len() as u64 * cx.charter.chunk_bytes(Level::Swarm.parts());
             self.timetable.follow(left.member.follower.next_outlook.at(cx.now), sum_bytes);
         }
+    }
+
+    /// What this peer keeps to, as a stranger.
+    pub fn own_ration(&self, cx: &Context) -> Ration {
+        Ration { samples: self.rations[0], deal: Deal::new(&cx.charter, &self.parent, &self.plan) }
     }
 
     /// How many are present, unless the round has stalled.

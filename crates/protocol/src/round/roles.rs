@@ -3,7 +3,7 @@
 use super::Round;
 use crate::allreduce::delegate::Delegate;
 use crate::allreduce::follower::Follower;
-use crate::allreduce::group_leader::GroupLeader;
+use crate::allreduce::group_leader::{GroupLeader, Strangers};
 use crate::allreduce::round_leader;
 use crate::allreduce::round_leader::RoundLeader;
 use crate::runtime::context::Context;
@@ -11,6 +11,7 @@ use crate::transfer::Uplink;
 use crate::types::ids::{Contact, PeerId, Seat};
 use crate::types::layout::Layout;
 use crate::types::plan::Key;
+use crate::types::ration::{Deal, Ration};
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{RoundMessage, View};
 use crate::wire::note::Note;
@@ -31,7 +32,9 @@ impl Round {
                 self.group_leader.get_or_insert_with(|| {
                     let in_use = self.member.contributions.layout().cloned();
                     let layout = in_use.or_else(|| self.placement.as_ref()?.for_lone_group(plan));
+                    let ration = Ration { samples: self.rations[0], deal: Deal::new(&cx.charter, &self.parent, plan) };
                     GroupLeader::new(cx, group, seat, follower.passed_over(plan), layout.as_ref())
+                        .with_strangers(Strangers::new(ration, self.rations[1]))
                 });
             }
             _ => self.group_leader = None,

@@ -159,7 +159,10 @@ impl Round {
             Level::Group => Some(&mut self.member.owner),
             Level::Swarm => self.delegate.as_mut().map(|delegate| &mut delegate.owner),
         };
-        let ours = part.round == self.plan.id && self.plan.seat_of(from).is_some();
+        // A stranger contributes only in its own group.
+        let is_in_place =
+            |seat| !self.plan.info(seat).is_stranger() || self.plan.home_of(from) == self.plan.home_of(cx.me.id);
+        let ours = part.round == self.plan.id && self.plan.seat_of(from).is_some_and(is_in_place);
         ours && owner.is_some_and(|owner| owner.on_part(cx, from, part, payload))
     }
 

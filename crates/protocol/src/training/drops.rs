@@ -41,11 +41,13 @@ pub enum DropReason {
     Repeated,
     /// Its epoch closed without it.
     MissedEpoch,
+    /// This peer is a stranger, and the batch is larger than its share of an epoch, or has rows that were not dealt to it.
+    NotDealt,
 }
 
 impl DropReason {
     /// Every reason.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::NotFinite,
         Self::TooLarge,
         Self::NoGradient,
@@ -56,6 +58,7 @@ impl DropReason {
         Self::Interrupted,
         Self::Repeated,
         Self::MissedEpoch,
+        Self::NotDealt,
     ];
 }
 

@@ -33,6 +33,7 @@ use crate::types::ids::{Epoch, Samples};
 use crate::types::norms::{MedianNorm, Norm, NormReport};
 use crate::types::payload::Payload;
 use crate::types::progress::{Outlook, Pace};
+use crate::types::ration::{self, Ration};
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{SILENCE, work_patience};
@@ -154,6 +155,8 @@ impl Streak {
 pub(crate) struct Training {
     trains: bool,
     next_sample: u64,
+    /// Only a stranger has one.
+    pub ration: Option<Ration>,
     /// The epoch being closed, and the states that its gradients may be computed on, the newest first.
     epoch: Epoch,
     bases: Vec<Hash>,
@@ -209,7 +212,8 @@ impl Training {
     pub fn new(cx: &mut Context, trains: bool) -> Self {
         Self {
             trains,
-            next_sample: cx.rng.random_range(FIRST_SAMPLES),
+            next_sample: cx.rng.random_range(cx.stranger.map_or(FIRST_SAMPLES, ration::first_ids)),
+            ration: None,
             epoch: Epoch(0),
             bases: Vec::new(),
             running: None,
@@ -363,6 +367,24 @@ impl Training {
             accumulator.samples() >= cx.charter.target || accumulator.spans.len() + self.batch_spans > MAX_SPANS
         };
         self.accumulators.iter().any(|(_, accumulator)| accumulator.epoch == epoch && is_full(accumulator))
+            || self.rhythm.is_some_and(|(batch, _)| self.would_exceed_ration(epoch, batch) && self.total(epoch).0 > 0)
+    }
+
+    /// All its samples for an epoch, cut or not.
+    fn total(&self, epoch: Epoch) -> Samples {
+        self.accumulated(epoch) + self.kept(epoch) + if epoch == self.epoch { self.cut_samples() } else { Samples(0) }
+    }
+
+    fn would_exceed_ration(&self, epoch: Epoch, batch: u32) -> bool {
+        self.ration.as_ref().is_some_and(|ration| self.total(epoch) + Samples(batch.into()) > ration.samples)
+    }
+
+    /// Whether a batch would have a stranger's whole contribution refused.
+    fn is_beyond_ration(&self, cx: &Context, epoch: Epoch, computed: &Computed) -> bool {
+        self.ration.as_ref().zip(cx.stranger).is_some_and(|(ration, invitation)| {
+            !computed.ids.iter().all(|ids| ration.deal.has(&cx.me.id.key, invitation, ids))
+                || self.total(epoch) + computed.samples() > ration.samples
+        })
     }
 
     /// The samples for an epoch that have been cut before their time, and not yet offered.
@@ -416,6 +438,9 @@ impl Training {
         }
         let Ok(samples @ 1..) = u32::try_from(computed.samples().0) else { return };
         (self.unsound_batches, self.batch_spans) = (None, computed.ids.len());
+        if self.is_beyond_ration(cx, batch.epoch, computed) {
+            return self.batches_dropped.count(DropReason::NotDealt);
+        }
         let accumulator = self
             .accumulators
             .iter()
@@ -423,6 +448,7 @@ impl Training {
             .find(|accumulator| accumulator.epoch == batch.epoch);
         let ids = computed
             .fingerprint
+            .filter(|_| cx.stranger.is_none())
             .map(|fingerprint| self.fingerprints.ids(fingerprint, batch.epoch, samples, accumulator));
         let renamed = match ids.unwrap_or(Ids::Kept) {
             Ids::Kept => {

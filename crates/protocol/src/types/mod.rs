@@ -18,6 +18,7 @@ pub(crate) mod norms;
 pub(crate) mod payload;
 pub(crate) mod plan;
 pub(crate) mod progress;
+pub(crate) mod ration;
 pub(crate) mod receipt;
 pub mod rendezvous;
 pub(crate) mod roster;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::hubs;
-use super::ids::{BytesPerSecond, Contact, PeerId, PeerKey, RoundId, Seat};
+use super::ids::{BytesPerSecond, Contact, InvitationId, PeerId, PeerKey, RoundId, Seat};
 use super::roster::{Member, PeerInfo, Roster};
 
 /// With no more servers than this, a straggler gets the benefit of the doubt.
@@ -74,6 +74,8 @@ pub struct Plan {
     elders: Vec<Seat>,
     /// Each peer's place in that list.
     seniority: FxHashMap<PeerKey, usize>,
+    /// The one machine of each stranger.
+    machines: FxHashMap<InvitationId, PeerKey>,
 }
 
 impl Plan {
@@ -123,6 +125,8 @@ impl Plan {
         let mut uplinks = Vec::from_iter(roster.0.iter().map(|member| member.info.uplink).filter(|it| it.0 > 0));
         uplinks.sort_unstable();
         let median_uplink = uplinks.get(uplinks.len() / 2).copied().unwrap_or_default();
+        let machine = |Member { info, .. }: &Member| Some((info.stranger?.invitation, info.contact.id.key));
+        let machines = roster.0.iter().filter_map(machine).collect();
         Self {
             id,
             term,
@@ -137,6 +141,7 @@ impl Plan {
             is_running,
             elders,
             seniority,
+            machines,
         }
     }
 
@@ -170,6 +175,11 @@ impl Plan {
     /// The seat of that life.
     pub(crate) fn newest_seat(&self, peer: &PeerKey) -> Option<Seat> {
         self.seniority.get(peer).map(|&place| self.elders[place])
+    }
+
+    /// The machine that has a stranger's seat.
+    pub(crate) fn machine_of(&self, stranger: InvitationId) -> Option<PeerKey> {
+        self.machines.get(&stranger).copied()
     }
 
     /// Whether so few can serve that a straggler's trouble may well be its donor's.

@@ -296,12 +296,17 @@ impl Roster {
         let seated = BTreeSet::from_iter(self.0.iter().map(|member| member.info.contact.id.key));
         let is_seated = |info: &PeerInfo| seated.contains(&info.contact.id.key);
         let (mut trusted, mut strangers) = (BTreeMap::new(), BTreeMap::new());
+        let mut defaulters = BTreeSet::new();
         for info in present {
+            defaulters.extend(info.stranger.filter(|it| it.has_defaulted).map(|it| it.invitation));
             match info.stranger.map(|it| it.invitation) {
                 None => _ = trusted.insert(info.contact.id, info),
                 Some(it) if strangers.get(&it).is_some_and(is_seated) && !is_seated(&info) => {}
                 Some(it) => _ = strangers.insert(it, info),
             }
+        }
+        for stranger in strangers.values_mut().filter_map(|info| info.stranger.as_mut()) {
+            stranger.has_defaulted = defaulters.contains(&stranger.invitation);
         }
         // One key may have shown the passes of two invitations.
         let mut others = BTreeMap::from_iter(strangers.into_values().map(|info| (info.contact.id, info)));

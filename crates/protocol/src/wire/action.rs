@@ -140,6 +140,8 @@ pub enum Work {
         indices: Vec<u32>,
         /// The parts of each chunk.
         columns: Vec<Vec<Payload>>,
+        /// If any of them is a stranger's, who sent each. They are then [shrunk](swarmstep_tensor::shrunk) first.
+        senders: Vec<swarmstep_tensor::Sender>,
         /// For a mean, the weight of all the parts.
         divisor: Option<Weight>,
         /// What the sums are to be encoded as.

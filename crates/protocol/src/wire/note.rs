@@ -351,6 +351,12 @@ pub enum Refusal {
     /// A message breaks a bound, or makes no sense.
     #[error("a message is malformed")]
     Malformed,
+    /// A stranger has offered more than its ration, or rows that are not its own.
+    #[error("a stranger has offered samples that were not dealt to it")]
+    NotDealt,
+    /// A stranger has kept a round waiting, and is not counted on for a while.
+    #[error("a stranger's samples did not come when it had said that they would")]
+    Defaulted,
     /// A contribution or a receipt is invalid.
     #[error(transparent)]
     Receipt(#[from] crate::types::receipt::ReceiptError),

@@ -82,11 +82,13 @@ pub enum Hold {
     Grace,
     /// A straggler is slow or unheard, and so few peers can be dialled that the fault may be its donor's.
     Doubt,
+    /// A stranger says that it is behind, and such waits have not used up their share of the run's time.
+    Stranger,
 }
 
 impl Hold {
     /// Every one.
-    pub const ALL: [Self; 5] = [Self::Unheard, Self::Starved, Self::Gaining, Self::Grace, Self::Doubt];
+    pub const ALL: [Self; 6] = [Self::Unheard, Self::Starved, Self::Gaining, Self::Grace, Self::Doubt, Self::Stranger];
 }
 
 /// Why an owner's chunks were given to others in mid-round.

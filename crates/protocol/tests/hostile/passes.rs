@@ -32,6 +32,13 @@ struct Loader {
     shard_rows: u64,
 }
 
+/// A trainer that can read all of a data set.
+pub fn loader(charter: &Charter, seed: u64, batch_time: Duration) -> impl Trainer + use<> {
+    let rows = Rows::new(charter, charter.rows.expect("it has a data set"), seed).unwrap();
+    let (ahead, fetched) = Default::default();
+    Loader { rows, ahead, batches_ahead: 2, batch_time, unreadable: 0..0, fetched, shard_rows: 1 }
+}
+
 impl Trainer for Loader {
     fn compute(&mut self, peer: &Peer, tag: Epoch, _: u64) -> (Duration, Computed) {
         self.rows.begin(tag, &peer.seating().expect("only seated peers compute"));

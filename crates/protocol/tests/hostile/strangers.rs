@@ -20,9 +20,9 @@ const MINUTE: Duration = Duration::from_secs(60);
 const BATCH_TIME: Duration = Duration::from_millis(200);
 
 /// These peers are strangers, and so is anybody who is not in the swarm.
-struct Tiers {
-    strangers: Range<usize>,
-    share_an_invitation: bool,
+pub struct Tiers {
+    pub strangers: Range<usize>,
+    pub share_an_invitation: bool,
 }
 
 impl Passes for Tiers {
@@ -48,7 +48,7 @@ impl Passes for Tiers {
     }
 }
 
-fn open_charter() -> Charter {
+pub fn open_charter() -> Charter {
     let mut charter = charter();
     charter.clauses.open = true;
     charter
@@ -68,17 +68,17 @@ fn with_strangers(seed: u64, strangers: Range<usize>) -> Swarm {
     among(seed, Tiers { strangers, share_an_invitation: false })
 }
 
-fn newest(swarm: &Swarm) -> u64 {
+pub fn newest(swarm: &Swarm) -> u64 {
     swarm.peer(0).snapshot().tip.closed
 }
 
-fn seals(swarm: &mut Swarm, more: u64, limit: Duration) -> bool {
+pub fn seals(swarm: &mut Swarm, more: u64, limit: Duration) -> bool {
     let goal = newest(swarm) + more;
     swarm.run(limit, |swarm| newest(swarm) >= goal, |_, _| {})
 }
 
 /// Has the `liars` change each of their check-ins.
-fn lie(swarm: &mut Swarm, liars: Range<usize>, edit: impl Fn(&mut Value) + 'static) {
+pub fn lie(swarm: &mut Swarm, liars: Range<usize>, edit: impl Fn(&mut Value) + 'static) {
     swarm.tamper = Box::new(move |sent| {
         let is_theirs = liars.contains(&sent.from) && kind(&sent.message) == "Round.CheckIn";
         is_theirs.then(|| edited(&sent, "/Round/1/CheckIn", &edit)).flatten().or(Some(sent))

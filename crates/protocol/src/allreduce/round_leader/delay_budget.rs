@@ -2,6 +2,8 @@
 //!
 //! Where few can serve, a straggler's slow link looks the same as its donor's, or as a donor's wrong bytes. A passing
 //! trouble is then waited out, and a lasting one costs the run only a small share of its time.
+//!
+//! Strangers, whose word nobody can check, get the same share between them.
 
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ const REPAID_IN: u32 = 20;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DelayBudget {
     repaid_at: Time,
+    /// The time up to which strangers have had their share. They begin with nothing, or each restart would add to it.
+    strangers_until: Time,
 }
 
 impl DelayBudget {
@@ -24,5 +28,15 @@ impl DelayBudget {
 
     pub(super) fn spend(&mut self, now: Time, waited: Duration) {
         self.repaid_at = self.repaid_at.max(now) + waited * REPAID_IN;
+    }
+
+    pub(super) fn is_left_for_strangers(self, now: Time) -> bool {
+        self.strangers_until < now
+    }
+
+    /// Each of so many `leaders` has a budget of its own, and so gives only its part of the share.
+    pub(super) fn spend_on_strangers(&mut self, now: Time, waited: Duration, leaders: usize) {
+        self.strangers_until =
+            self.strangers_until.max(now - LONGEST * REPAID_IN) + waited * REPAID_IN * leaders.max(1) as u32;
     }
 }

@@ -484,7 +484,13 @@ impl RoundLeader {
 
     /// Decides whether to hold the seal back, and tells the user why whenever a draft waits for a new reason.
     pub fn attend_stragglers(&mut self, cx: &mut Context, plan: &Plan, epoch: Epoch, delay_budget: &mut DelayBudget) {
-        self.stragglers.advance(cx, plan, (&self.entries, &self.register), self.age(cx), delay_budget);
+        self.stragglers.advance(
+            cx,
+            plan,
+            (&self.entries, &self.register),
+            (self.age(cx), self.draft().is_some()),
+            delay_budget,
+        );
         let held = self.stragglers.held().filter(|_| self.draft().is_some());
         if std::mem::replace(&mut self.noted_hold, held) != held
             && let Some(reason) = held

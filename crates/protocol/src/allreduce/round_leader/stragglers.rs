@@ -31,6 +31,8 @@ struct Situation {
     has_unheard: bool,
     /// Whether a straggler gets the benefit of the doubt, out of this peer's [`DelayBudget`].
     forbears: bool,
+    /// The same for a stranger.
+    spares_strangers: bool,
     /// How long the round has had its samples, and the longest that it waits on stragglers' word.
     waited: Duration,
     patience: Duration,
@@ -42,7 +44,8 @@ struct Situation {
 
 /// Why to hold the seal back, if there is a reason.
 fn hold(situation: Situation) -> Option<Hold> {
-    let Situation { lagging, has_unheard, forbears, waited, patience, grace, was_starved } = situation;
+    let Situation { lagging, has_unheard, forbears, spares_strangers, waited, patience, grace, was_starved } =
+        situation;
     match lagging.lag {
         _ if has_unheard => Some(Hold::Unheard),
         _ if waited >= patience => None,
@@ -50,7 +53,8 @@ fn hold(situation: Situation) -> Option<Hold> {
         Some(Lag::Gaining) => Some(Hold::Gaining),
         Some(Lag::Slow) if was_starved => Some(Hold::Starved),
         _ if lagging.is_seated && waited < grace => Some(Hold::Grace),
-        _ => forbears.then_some(Hold::Doubt),
+        _ if forbears => Some(Hold::Doubt),
+        _ => spares_strangers.then_some(Hold::Stranger),
     }
 }
 
@@ -95,11 +99,18 @@ impl Stragglers {
         cx: &Context,
         plan: &Plan,
         (entries, register): (&Entries, &Register),
-        age: Duration,
+        (age, has_draft): (Duration, bool),
         delay_budget: &mut DelayBudget,
     ) {
         if let (Some(Hold::Doubt), decided_at) = self.held {
             delay_budget.spend(cx.now, cx.since(decided_at.max(self.open_at + self.grace)));
+        }
+        // Until the trusted uplinks could have given everybody the last update, honest strangers lack it too.
+        let is_spreading = || age < plan.spreading_time(cx.charter.bytes(swarmstep_tensor::Stage::Update));
+        if let (Some(Hold::Stranger), decided_at) = self.held
+            && !is_spreading()
+        {
+            delay_budget.spend_on_strangers(cx.now, cx.since(decided_at), plan.servers.len());
         }
         let lagging = Lagging::of(entries.counts().map(|counts| counts.lagging));
         if lagging.lag == Some(Lag::Starved) {
@@ -113,6 +124,9 @@ impl Stragglers {
             lagging,
             has_unheard: age < HEARTBEAT && (self.is_expected || register.heads() < plan.roster.0.len()),
             forbears: plan.has_few_servers() && delay_budget.is_left(cx.now) && doubts(),
+            spares_strangers: lagging.lag == Some(Lag::Stranger)
+                && has_draft
+                && (delay_budget.is_left_for_strangers(cx.now) || is_spreading()),
             waited: cx.since(self.open_at),
             patience: self.patience,
             was_starved: self.starved_at.is_some_and(|at| cx.since(at) < SILENCE),
@@ -133,8 +147,10 @@ pub(super) fn patience(plan: &Plan, update_bytes: u64) -> Duration {
 fn absent(plan: &Plan, entries: &Entries, register: &Register) -> impl Iterator<Item = PeerId> {
     let is_unfit = |seat| entries.counts().any(|counts| counts.unfit.contains(&Seat(seat)));
     let members = plan.roster.0.iter().map(|member| member.info.contact.id).zip(0..);
+    let is_trusted = |peer: &PeerId| plan.info_of(&peer.key).is_none_or(|info| !info.is_stranger());
     let orphans = register.orphans(|leader| entries.0.get(&leader).is_some_and(|entry| entry.group.is_some()));
-    members.filter(move |&(peer, seat)| !register.has(peer) && !is_unfit(seat)).map(|(peer, _)| peer).chain(orphans)
+    let unlisted = members.filter(move |&(peer, seat)| !register.has(peer) && !is_unfit(seat));
+    unlisted.map(|(peer, _)| peer).chain(orphans).filter(is_trusted)
 }
 
 #[cfg(test)]

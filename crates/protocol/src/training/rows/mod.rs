@@ -46,6 +46,8 @@ pub enum RowsError {
     TooFew { rows: u64, fewest: u64, target: Samples },
     #[error("the data set has {rows} rows, and the run's has {expected}: every peer needs the organiser's data")]
     NotTheRuns { rows: u64, expected: u64 },
+    #[error("an open run deals each stranger its rows, so the organiser must name the data set's `rows`")]
+    Undeclared,
     #[error("a batch cannot have {count} rows of a data set of {rows}")]
     Batch { count: u64, rows: u64 },
     #[error(
@@ -109,6 +111,9 @@ impl Rows {
         }
         if let Some(expected) = charter.rows.filter(|&expected| expected != count) {
             return Err(RowsError::NotTheRuns { rows: count, expected });
+        }
+        if charter.is_open() && charter.rows.is_none() {
+            return Err(RowsError::Undeclared);
         }
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let cursor = rng.random_range(0..count);

@@ -27,6 +27,8 @@ struct Neighbour {
     has: Option<Bitmap>,
     uplink: BytesPerSecond,
     catching_up: bool,
+    /// Known once it has answered.
+    is_stranger: bool,
     orders: Vec<(u32, Time)>,
     /// How many chunks may be on order from it. Grows as it delivers, so that work follows real capacity.
     allowance: usize,
@@ -84,6 +86,8 @@ pub(super) struct Blob {
     pub hunted_at: Option<Time>,
     /// How many donors have said that they are spent, and have yet to be replaced.
     pub vacancies: usize,
+    /// Whether a stranger has sat on an order, or sent a wrong chunk. The trusted are then asked first.
+    is_let_down: bool,
 }
 
 impl Blob {
@@ -122,6 +126,7 @@ impl Blob {
             wanted_at: None,
             hunted_at: None,
             vacancies: 0,
+            is_let_down: false,
         }
     }
 

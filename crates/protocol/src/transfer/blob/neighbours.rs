@@ -41,6 +41,7 @@ impl Blob {
                 has: None,
                 uplink: BytesPerSecond(0),
                 catching_up: false,
+                is_stranger: false,
                 orders: Vec::new(),
                 allowance,
                 rests_until: cx.now,
@@ -79,6 +80,7 @@ impl Blob {
             neighbour.told = None;
         }
         (neighbour.has, neighbour.uplink, neighbour.catching_up) = (Some(have.chunks), have.uplink, have.catching_up);
+        neighbour.is_stranger = !cx.trusts(from);
         for other in have.others.into_iter().take(HINTS) {
             if self.whole.is_none() && self.neighbours.len() < ENOUGH_NEIGHBOURS {
                 self.introduce(cx, other);
@@ -100,12 +102,16 @@ impl Blob {
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
             neighbour.allowance = if right { (neighbour.allowance + 1).min(most) } else { FIRST_ALLOWANCE };
             neighbour.shunned_until = shun.map_or(neighbour.shunned_until, |time| cx.now + time);
+            self.is_let_down |= neighbour.is_stranger && !right;
         }
         self.cancel(from, |ordered, _| !right || ordered == index);
         right
     }
 
     pub fn on_decline(&mut self, cx: &mut Context, from: PeerId, chunks: &[u32]) {
+        let is_late =
+            |it: &Neighbour| it.is_stranger && it.orders.iter().any(|&(_, at)| cx.since(at) > ORDER_TIMEOUT / 2);
+        self.is_let_down |= self.neighbours.get(&from).is_some_and(is_late);
         if self.cancel(from, |index, _| chunks.contains(&index)) {
             self.declined_at = Some(cx.now);
         }
@@ -142,6 +148,7 @@ impl Blob {
     }
 
     pub fn forget(&mut self, peer: PeerId) {
+        self.is_let_down |= self.neighbours.get(&peer).is_some_and(|it| it.is_stranger && !it.orders.is_empty());
         self.cancel(peer, |_, _| true);
         if let Some(has) = self.neighbours.remove(&peer).and_then(|neighbour| neighbour.has) {
             has.without(&Bitmap::new(self.chunks.len())).for_each(|index| self.copies[index as usize] -= 1);
@@ -171,11 +178,17 @@ impl Blob {
         };
         let doubtful = self.neighbours.iter().filter(|(_, neighbour)| is_doubtful(neighbour));
         for peer in doubtful.map(|(&peer, _)| peer).collect::<Vec<_>>() {
-            let timeout = if cx.silence_of(peer) > ORDER_TIMEOUT { ORDER_TIMEOUT } else { 4 * ORDER_TIMEOUT };
-            let timeout = timeout + cx.head_of_line(peer);
+            let is_stranger = self.neighbours[&peer].is_stranger;
+            let timeout = match cx.silence_of(peer) > ORDER_TIMEOUT {
+                // A stranger could feign both its life and a thin link. A chunk that comes later is still taken.
+                _ if is_stranger && !self.is_state => ORDER_TIMEOUT + cx.head_of_line(peer).min(ORDER_TIMEOUT),
+                true => ORDER_TIMEOUT + cx.head_of_line(peer),
+                false => 4 * ORDER_TIMEOUT + cx.head_of_line(peer),
+            };
             let overdue = self.cancel(peer, |_, at| cx.since(at) > timeout);
             let Some(neighbour) = self.neighbours.get_mut(&peer) else { continue };
             if overdue {
+                self.is_let_down |= is_stranger;
                 (neighbour.allowance, neighbour.rests_until) = (1, cx.now + 2 * ORDER_TIMEOUT);
             }
             if neighbour.has.is_none() && neighbour.tellings > MAX_RETELLS {

@@ -36,6 +36,11 @@ impl Blob {
             |uplink: BytesPerSecond| (chunks * bundle).min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = self.spares_spent(cx);
         let eviction = self.eviction(cx, claim);
+        // Nobody can check a preview, and the seal waits for a decider.
+        let may_wait = claim.urgency > Urgency::Deciding || cx.since(self.progress_at) > EVICTION_PATIENCE;
+        let (asks_strangers, is_let_down) = (self.is_named() && may_wait, self.is_let_down);
+        let trusted = self.neighbours.values().filter(|it| it.has.is_some() && !it.is_stranger);
+        let believed = trusted.map(|it| it.uplink).max().unwrap_or(BytesPerSecond(u32::MAX));
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
@@ -43,10 +48,13 @@ impl Blob {
                     && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
                     && !(neighbour.contact.address.is_some() && Some(neighbour.uplink.0 / 2) < eviction)
+                    && (asks_strangers || !neighbour.is_stranger)
                     && !(spares_spent && neighbour.spent)
                     && neighbour.has.iter().any(|has| has.exceeds(covered))
             });
-            let best = open.max_by_key(|neighbour| neighbour.uplink.0 as usize / (neighbour.orders.len() + 1));
+            let best = open.max_by_key(|it| {
+                (!(is_let_down && it.is_stranger), it.uplink.min(believed).0 as usize / (it.orders.len() + 1))
+            });
             let Some(Neighbour { has: Some(has), orders, contact, .. }) = best else { break };
             // Ties are broken at random, so that peers with the same view do not all order the same chunk.
             let salt = cx.rng.random::<u32>() | 1;

@@ -124,7 +124,9 @@ pub enum AmendmentError {
     Rate,
     #[error("a decay must last at least one epoch, and end between 0 and the peak rate")]
     Curve,
-    #[error("the target must be between 1 and {0} samples, which is a quarter of the rows if the run names those")]
+    #[error(
+        "the target must be between 1 and {0} samples, which is a quarter of the rows if the run names those, or a sixteenth if it is open"
+    )]
     Target(u64),
     #[error("the target is of all of an epoch's local steps, so it must be at least {0} samples")]
     TargetUnderLocalSteps(u64),
@@ -147,7 +149,8 @@ pub enum AmendmentError {
 impl Change {
     /// Checks that a run with this charter can take it. No other change alters that, so any mix of sound ones is sound.
     pub fn check(self, charter: &Charter) -> Result<(), AmendmentError> {
-        let most_samples = charter.rows.map_or(u64::MAX, |rows| rows / Charter::fewest_rows(Samples(1)));
+        let fewest_rows = if charter.is_open() { Charter::fewest_dealt_rows } else { Charter::fewest_rows };
+        let most_samples = charter.rows.map_or(u64::MAX, |rows| rows / fewest_rows(Samples(1)));
         let most_samples = most_samples.min(Charter::MAX_TARGET.0);
         let fewest_samples = charter.model.local_steps().map_or(1, |local| local.fewest_samples());
         let most_rows = Charter::largest_batch(charter.original().target, charter.rows);

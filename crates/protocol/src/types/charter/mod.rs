@@ -140,6 +140,11 @@ impl Charter {
         target.0.saturating_mul(4)
     }
 
+    /// The size from which the seals lease its rows, which an open run needs. A smaller one is shared out in lanes.
+    pub fn fewest_dealt_rows(target: Samples) -> u64 {
+        target.0.saturating_mul(16)
+    }
+
     /// The most rows that a batch can have, in a run that begins with this target and has so many `rows`.
     pub fn largest_batch(target: Samples, rows: Option<u64>) -> u64 {
         target.0.saturating_mul(TARGETS_IN_A_BATCH).max(SAMPLES_ALWAYS_ALLOWED).min(rows.unwrap_or(u64::MAX))

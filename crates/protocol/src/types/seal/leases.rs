@@ -18,8 +18,6 @@ use crate::types::charter::Charter;
 use crate::types::ids::{PeerKey, Samples, Seat};
 use crate::types::roster::{MAX_ROSTER, Roster};
 
-/// A data set with fewer targets' worth of rows is shared out in lanes, and has no passes.
-const FEWEST_TARGETS: u64 = 16;
 /// A member is given more when it has rows for fewer epochs than this, and nobody takes those from it. Its loader has drawn
 /// some already, it works an epoch ahead, and it hears of new rows only with the next seal.
 const RESERVE_EPOCHS: u64 = 4;
@@ -47,7 +45,7 @@ pub(crate) struct LeaseTerms {
 impl LeaseTerms {
     /// `None` if a seal with these settings has no leases.
     pub fn of(rows: Option<u64>, target: Samples, version: u32) -> Option<Self> {
-        let rows = rows.filter(|rows| version >= 3003 && rows / FEWEST_TARGETS >= target.0)?;
+        let rows = rows.filter(|rows| version >= 3003 && *rows >= Charter::fewest_dealt_rows(target))?;
         Some(Self { rows, target })
     }
 }

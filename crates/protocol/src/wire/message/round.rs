@@ -148,15 +148,17 @@ pub struct Entry {
     pub links: Vec<Seat>,
 }
 
-/// Why a peer lacks the newest state. The later in this list, the stronger its claim that a seal should wait.
+/// Why a peer lacks the newest state. The higher its number, the stronger its claim that a seal should wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lag {
     /// Its link seems to carry less than an update in an epoch, and no donor says that it is busy.
-    Slow,
+    Slow = 1,
     /// Its link carries more than that.
     Gaining,
     /// Donors whose uplinks are full refuse its orders, or send it all that they can.
     Starved,
+    /// It is a stranger, so whichever it says is not believed. Since version 3003.
+    Stranger = 0,
 }
 
 /// The stragglers among some peers.
