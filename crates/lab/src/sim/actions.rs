@@ -31,7 +31,10 @@ impl Shift<'_> {
         let process = machine.process.as_mut().expect("only a process acts");
         match action {
             Action::Send { to, .. } if to.id == process.id => return Err(Breach::Unsendable.into()),
-            Action::Send { to, message, payload } => self.send(to, Letter { message, payload })?,
+            Action::Send { to, message, payload } => {
+                payload.iter().for_each(|chunk| process.carry(now, chunk));
+                self.send(to, Letter { message, payload })?;
+            }
             Action::Compute { epoch, first_sample, state } => {
                 let root = process.root_of(charter, state)?;
                 process.trainer.begin(process.work_time(now), epoch, first_sample, root)?;

@@ -1,12 +1,11 @@
-//! How long a simulated machine's arithmetic takes.
+//! How many core-seconds a simulated machine's arithmetic takes.
 //!
-//! A real peer logs each job's time under `RUST_LOG=swarmstep_node=debug`. At 400M these costs lie about halfway between the
-//! median and the 90th percentile of a hundred real peers with four cores each, since a round waits for its slower members.
-//! journal/real-400m.md has the figures.
+//! The rates are those of a benchmark on one core with AVX2. At 400M, real peers have paid several times that: their
+//! cores were hyperthreads of older processors, and their data came from memory. journal/cheaper-arithmetic.md has the
+//! figures. A real peer logs each job's time under `RUST_LOG=swarmstep_node=debug`.
 
 use std::time::Duration;
 
-use swarmstep_node::threads_for;
 use swarmstep_protocol::{Charter, Payload};
 use swarmstep_tensor::{Bits, Format, Shard, Stage};
 
@@ -15,16 +14,19 @@ const OUTPUT_BYTES_PER_S: f64 = 1e9;
 /// One core's nanoseconds to subtract one value of the owners' step from a weight, and to hash that weight.
 const SUBTRACT_NS: f64 = 0.7;
 const HASH_NS: f64 = 0.6;
-/// How many times as long as on an idle machine a factored format takes in mid-round, when the network wants the same cores.
-/// An upload's encoding took 0.6 s at the median and 1.0 s at the 90th percentile, where the rates then gave 0.5 s.
-const FACTORED_ENCODING_IN_ROUND: f64 = 1.6;
-/// The same for sums, which took 4.5 and 8.0 ns for each value of each part, where the rates then gave 2.
-const FACTORED_SUMS_IN_ROUND: f64 = 3.1;
+/// The network's thread takes this for each byte of a chunk, at either end.
+const CARRY_NS: u64 = 13;
+
+/// How many times the benchmark's figure real peers paid, where owners step and the codec has factors.
+const REAL_ENCODING: f64 = 1.7;
+const REAL_ADDING: f64 = 3.8;
+const REAL_MUON: f64 = 1.5;
+const REAL_STEPPING: f64 = 2.1;
 
 /// One core's nanoseconds for one value.
 struct Rates {
     encode_ns: f64,
-    /// For each part of a sum.
+    /// For each part of a sum whose parts share a rotation.
     add_ns: f64,
     decode_ns: f64,
 }
@@ -42,22 +44,23 @@ impl Rates {
             Format::Rot(Bits::Four) => (2.9, 0.52, 1.5),
             Format::OneOf(_) => (2.0, 0.17, 0.8),
             Format::Factored(_) => {
-                let rest = Self::of(format.of_blocks());
-                (rest.encode_ns + 2.3, rest.add_ns + 0.6, rest.decode_ns + 0.6)
+                let decode_ns = if let Format::OneOf(_) = format.of_blocks() { 0.65 } else { 1.1 };
+                (Self::of(format.of_blocks()).encode_ns + 2.0, decode_ns, decode_ns)
             }
             // The search takes a step for each bit, but finer rates have less else to do.
-            Format::Trellis(size) => ((2.2 + 6.8 * size.bits()).min(10.5), 1.2, 1.2 + 0.15 * size.bits()),
+            Format::Trellis(size) => ((3.0 + 5.0 * size.bits()).min(9.5), 1.2, 1.2 + 0.15 * size.bits()),
         };
-        Self { encode_ns, add_ns, decode_ns }
+        let [encoding, adding] = match format {
+            Format::Factored(_) | Format::Trellis(_) => [REAL_ENCODING, REAL_ADDING],
+            _ => [1.0; 2],
+        };
+        Self { encode_ns: encode_ns * encoding, add_ns: add_ns * adding, decode_ns: decode_ns * adding }
     }
 }
 
 /// Encoding a pile.
 pub fn gather(charter: &Charter, named: Option<Format>) -> Duration {
-    let format = charter.upload_format(named);
-    let in_round =
-        if matches!(format, Format::Factored(_) | Format::Trellis(_)) { FACTORED_ENCODING_IN_ROUND } else { 1.0 };
-    shared(charter, in_round * encoding_s(format, charter.model.parameters() as usize))
+    Duration::from_secs_f64(encoding_s(charter.upload_format(named), charter.model.parameters() as usize))
 }
 
 /// Summing each column's parts, and encoding the sums in `format`.
@@ -69,21 +72,19 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
     let add_ns = |part: &Payload| if is_decoded { Rates::of(part.format()).decode_ns } else { parts.add_ns };
     let added_ns: f64 = columns.iter().flatten().map(|part| part.value_count() as f64 * add_ns(part)).sum();
     let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
-    let in_round =
-        if matches!(format, Format::Factored(_) | Format::Trellis(_)) { FACTORED_SUMS_IN_ROUND } else { 1.0 };
-    let adding_s = (added_ns + given as f64 * parts.decode_ns) / 1e9;
-    shared(charter, in_round * (adding_s + encoding_s(format, given)))
+    Duration::from_secs_f64((added_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
 }
 
 /// Decoding each of these parts by itself, for its length.
-pub fn measure<'a>(charter: &Charter, parts: impl Iterator<Item = &'a Payload>) -> Duration {
-    shared(charter, parts.map(|part| part.value_count() as f64 * Rates::of(part.format()).decode_ns).sum::<f64>() / 1e9)
+pub fn measure<'a>(parts: impl Iterator<Item = &'a Payload>) -> Duration {
+    Duration::from_secs_f64(
+        parts.map(|part| part.value_count() as f64 * Rates::of(part.format()).decode_ns).sum::<f64>() / 1e9,
+    )
 }
 
-/// The optimizer on one shard. Four cores are twice as fast as one on a lone shard. On several they are 2.6 times as fast
-/// for the median owner, and 1.7 times for the slowest tenth.
-pub fn optimize(charter: &Charter, shard: &Shard) -> Duration {
-    Duration::from_nanos(shard.cost()).div_f64((threads_for(&charter.model) as f64).sqrt())
+/// The optimizer on one shard.
+pub fn optimize(shard: &Shard) -> Duration {
+    Duration::from_nanos(shard.cost()).mul_f64(REAL_MUON)
 }
 
 /// Decoding an update, and stepping.
@@ -93,20 +94,21 @@ pub fn step(charter: &Charter) -> Duration {
     }
     let decode_s = charter.model.parameters() as f64 * Rates::of(charter.codec.format(Stage::Update)).decode_ns / 1e9;
     let state_bytes = Format::F32.bytes(charter.model.state_values() as usize);
-    shared(charter, decode_s + state_bytes as f64 / OUTPUT_BYTES_PER_S)
+    Duration::from_secs_f64(decode_s + state_bytes as f64 / OUTPUT_BYTES_PER_S)
 }
 
 /// So many steps of the owners, with the state hashed only after the last.
 pub fn replay(charter: &Charter, steps: usize) -> Duration {
     let each_ns = Rates::of(charter.codec.format(Stage::Update)).decode_ns + SUBTRACT_NS;
-    shared(charter, charter.model.parameters() as f64 * (steps as f64 * each_ns + HASH_NS) / 1e9)
+    let value_ns = REAL_STEPPING * (steps as f64 * each_ns + HASH_NS);
+    Duration::from_secs_f64(charter.model.parameters() as f64 * value_ns / 1e9)
+}
+
+/// Sending a chunk, or receiving it.
+pub fn carry(chunk: &Payload) -> Duration {
+    Duration::from_nanos(CARRY_NS * chunk.bytes())
 }
 
 fn encoding_s(format: Format, values: usize) -> f64 {
     values as f64 * Rates::of(format).encode_ns / 1e9 + format.bytes(values) as f64 / OUTPUT_BYTES_PER_S
-}
-
-/// A simulated machine has all the cores that a node would use.
-fn shared(charter: &Charter, core_s: f64) -> Duration {
-    Duration::from_secs_f64(core_s / threads_for(&charter.model) as f64)
 }

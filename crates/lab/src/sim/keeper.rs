@@ -42,7 +42,7 @@ impl<'a> Mean<'a> {
 
     /// How long it takes to sum and to step.
     pub fn stepping(&self) -> Duration {
-        self.summing + costs::optimize(self.charter, &self.shards[self.shard])
+        self.summing + costs::optimize(&self.shards[self.shard])
     }
 
     /// The shard's step and its next state. A `fault` picks one of three ways to go wrong.

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use swarmstep_node::threads_for;
 use swarmstep_protocol::{Charter, FakeSigner, Payload, Peer, PeerId, PeerKey, Start, Time};
 
 use super::attack::Attacker;
+use super::cores::Cores;
 use super::disk::Disk;
 use super::meter::Meter;
 use super::passes::{Badge, Badges, Pass};
@@ -110,7 +112,8 @@ impl Machine {
         };
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);
         let processor = Processor::new(now, self.enrolled.core_share);
-        self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer, processor));
+        let cores = Cores::new(threads_for(&invitation.charter.model));
+        self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer, processor, cores));
         id
     }
 

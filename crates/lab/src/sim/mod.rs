@@ -9,6 +9,7 @@ mod amendments;
 mod attack;
 mod audit;
 mod calm;
+mod cores;
 mod costs;
 mod disk;
 mod exposure;

@@ -8,9 +8,9 @@ use rand::{Rng, RngExt};
 use swarmstep_protocol::{Charter, Event, JobId, Manifest, Payload, Peer, PeerId, Seal, Time, Work};
 use swarmstep_tensor::{Hash, Stage};
 
-use super::agenda::Agenda;
 use super::attack::Attacker;
 use super::audit::{self, Audit, Breach};
+use super::cores::{Cores, Kind};
 use super::disk::{Disk, File, Write};
 use super::keeper::Mean;
 use super::processor::Processor;
@@ -82,16 +82,14 @@ pub struct Process {
     started_at: Duration,
     frozen_at: Option<Duration>,
     frozen_for: Duration,
-    /// Results by when they are ready. Like all work, they go by [`Self::work_time`].
-    results: Agenda<Event>,
-    /// When the thread that sums and steps will have done all that it has been given.
-    arithmetic_free_at: Duration,
+    /// Like all work, they go by [`Self::work_time`].
+    cores: Cores,
     /// Work on the disk, each piece with the time at which it ends.
     disk_work: [VecDeque<(Duration, DiskWork)>; 4],
 }
 
 impl Process {
-    pub fn new(now: Duration, id: PeerId, peer: Peer, trainer: Trainer, processor: Processor) -> Self {
+    pub fn new(now: Duration, id: PeerId, peer: Peer, trainer: Trainer, processor: Processor, cores: Cores) -> Self {
         Self {
             id,
             peer,
@@ -106,8 +104,7 @@ impl Process {
             started_at: now,
             frozen_at: None,
             frozen_for: Duration::ZERO,
-            results: Agenda::default(),
-            arithmetic_free_at: Duration::ZERO,
+            cores,
             disk_work: Default::default(),
         }
     }
@@ -147,7 +144,7 @@ impl Process {
     pub fn finishes_at(&self, disk: &Disk) -> Duration {
         let queues = self.disk_work.iter().filter(|_| !disk.faults.ordered.stalled);
         let others = self.trainer.due().into_iter().chain(queues.filter_map(|queue| Some(queue.front()?.0)));
-        others.fold(self.results.next_at(), Duration::min).saturating_add(self.frozen_for)
+        others.fold(self.cores.next_at(), Duration::min).saturating_add(self.frozen_for)
     }
 
     /// The root of the state that a batch is begun on. Many batches share one, which is audited and hashed once.
@@ -174,7 +171,11 @@ impl Process {
         let state_s = state_write_s(charter);
         let update_s = charter.bytes(Stage::Update) as f64 / DISK_BYTES_PER_S;
         let if_slow = |added_s| if disk.slow { added_s } else { 0.0 };
-        let is_trainers = matches!(work, Work::Gather { .. });
+        let kind = match work {
+            Work::Gather { .. } => Kind::Encoding,
+            Work::Sum { .. } => Kind::Summing,
+            _ => Kind::Stepping,
+        };
         let mut length = None;
         let (output, takes) = match work {
             Work::Gather { accumulator, contribution, ref charter } => (
@@ -185,7 +186,7 @@ impl Process {
                 let format = charter.codec.format(stage);
                 let sums = columns.iter().map(|parts| symbol::sum(&symbol::shrunk(parts, &senders), divisor, format));
                 let measured = columns.iter().flat_map(|parts| &parts[..senders.len()]);
-                (sums.collect(), costs::sum(charter, &columns, format) + costs::measure(charter, measured))
+                (sums.collect(), costs::sum(charter, &columns, format) + costs::measure(measured))
             }
             Work::Measure { parts, .. } => {
                 let mean = Mean::of(charter, &parts)?;
@@ -269,16 +270,15 @@ impl Process {
             }
         };
 
-        let mut ends_at = self.work_time(now) + HANDOVER + takes;
-        if !is_trainers {
-            self.arithmetic_free_at = ends_at.max(self.arithmetic_free_at + takes);
-            ends_at = self.arithmetic_free_at;
-        }
-        if let Some(length) = length {
-            self.results.add(ends_at, Event::Measured { job, length });
-        }
-        self.results.add(ends_at, Event::Finished { job, output });
+        let measured = length.map(|length| Event::Measured { job, length });
+        let results = measured.into_iter().chain([Event::Finished { job, output }]).collect();
+        self.cores.begin(self.work_time(now), kind, HANDOVER + takes, results);
         Ok(())
+    }
+
+    /// Charges its cores for a chunk that it sends or receives.
+    pub fn carry(&mut self, now: Duration, chunk: &Payload) {
+        self.cores.yield_to_network(self.work_time(now), costs::carry(chunk));
     }
 
     /// What this machine makes of a step that should give `state`. No two machines err alike.
@@ -318,10 +318,7 @@ impl Process {
                 return Some(Event::Finished { job, output });
             }
         }
-        if self.results.next_at() <= now {
-            return self.results.pop();
-        }
-        self.trainer.finish(now).map(Event::Computed)
+        self.cores.finish(now).or_else(|| self.trainer.finish(now).map(Event::Computed))
     }
 
     /// Ends the process. One that leaves finishes its writes. If it is killed, those under way may or may not land.

@@ -134,6 +134,9 @@ impl Shift<'_> {
             tracer.event(now.as_secs_f64(), self.index, &event);
         }
         process.processor.on_event(now, &event);
+        if let Event::Received { payload: Some(chunk), .. } = &event {
+            process.carry(now, chunk);
+        }
         if let Event::Received { from, message: Message::Chunk(_, Label::Part(_)), payload: Some(part) } = &mut event
             && let Some(&liar) = self.commons.attackers.get(&from.key).filter(|_| !self.machine.has_attacked)
         {
