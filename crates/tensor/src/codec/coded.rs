@@ -94,9 +94,9 @@ impl Coded {
     fn pack(total: Total, format: Format, fit: Fit, row_starts: &[u32], seed: u64) -> Self {
         let value_count = total.value_count;
         if let Format::Trellis(_) = format {
-            let mut blocks = total.into_blocks();
-            let values = &mut blocks.as_flattened_mut()[..value_count];
-            let bytes = trellis::encode(values, row_starts, format.bytes(value_count), fit, seed);
+            let blocks = total.into_blocks();
+            let values = &blocks.as_flattened()[..value_count];
+            let bytes = trellis::encode(values, 1.0, row_starts, format.bytes(value_count), fit, seed);
             return Self::packed(format, value_count, bytes);
         }
         // The other formats do not ask where tensors end.
@@ -149,9 +149,13 @@ impl Coded {
                 .map_or_else(|| chunk.clone(), |_| crate::sum(std::slice::from_ref(chunk), divide_by))
                 .into();
         }
-        let total = Total::new([Term::Plain(chunk.values())], chunk.len(), divide_by);
         // Scrambled, because callers' seeds may follow a pattern.
-        Self::pack(total, format, fit, row_starts, draw(seed, 0))
+        let (seed, size) = (draw(seed, 0), format.bytes(chunk.len()));
+        if let Format::Trellis(_) = format {
+            let bytes = trellis::encode(chunk.values(), divide_by.unwrap_or(1.0), row_starts, size, fit, seed);
+            return Self::packed(format, chunk.len(), bytes);
+        }
+        Self::pack(Total::new([Term::Plain(chunk.values())], chunk.len(), divide_by), format, fit, row_starts, seed)
     }
 
     pub(super) fn sum(format: Format, parts: &[Self], row_starts: &[u32], divide_by: Option<f32>, to: Stage) -> Self {

@@ -9,6 +9,8 @@ use crate::scratch::Scratch;
 
 /// With one pass the rest of a real gradient has a tenth more noise.
 const PASSES: usize = 2;
+/// With fewer rows than this for each direction, half of them would say too little.
+const LEAST_TO_HALVE: usize = 12;
 /// Rows that stay in the cache while every direction uses them.
 const ROWS_AT_ONCE: usize = 8;
 /// What is left of a direction is only rounding below this share of its squared length.
@@ -35,19 +37,37 @@ impl<'a> Rows<'a> {
         let uniform = |at| draw(seed, at as u64) as i64 as f32 / i64::MAX as f32;
         let mut left: Vec<f32> = (0..rank * self.height).map(uniform).collect();
         for _ in 0..PASSES {
-            let right = self.aligned_right_for(&left);
-            left.fill(0.0);
-            dispatch!(level(), simd => {
-                let mut products = vec![0.0; rank];
-                for &(row, inverse, values) in &self.rows {
-                    dots(simd, &right, values, &mut products);
-                    for (at, product) in products.iter().enumerate() {
-                        left[at * self.height + row] = product * inverse;
-                    }
-                }
-                orthonormalise(simd, &mut left, self.height);
-            });
+            left = self.left_for(&self.aligned_right_for(&left));
         }
+        left
+    }
+
+    /// As good, in half the time. The start is sums of rows, and the first pass takes a random half of them.
+    pub fn strongest_left_from_half(&self, rank: usize, seed: u64) -> Vec<f32> {
+        let (mut sums, bits) = (Scratch::<f32>::new(rank * self.width), |row: usize| draw(seed, row as u64));
+        sums.fill(0.0);
+        dispatch!(level(), _simd => for (nth, &(row, inverse, values)) in self.rows.iter().enumerate() {
+            let factor = if bits(row) & 1 == 0 { inverse } else { -inverse };
+            sums[nth % rank * self.width..].iter_mut().zip(values).for_each(|(sum, value)| *sum += value * factor);
+        });
+        let is_taken = |(row, ..): &&(usize, _, _)| self.rows.len() < LEAST_TO_HALVE * rank || bits(*row) & 2 == 0;
+        let half = Self { rows: self.rows.iter().filter(is_taken).copied().collect(), ..*self };
+        self.left_for(&half.aligned_right_for(&half.left_for(&sums)))
+    }
+
+    /// The orthonormal directions that go best with a right factor.
+    fn left_for(&self, right: &[f32]) -> Vec<f32> {
+        let rank = right.len() / self.width;
+        let (mut left, mut products) = (vec![0.0; rank * self.height], vec![0.0; rank]);
+        dispatch!(level(), simd => {
+            for &(row, inverse, values) in &self.rows {
+                dots(simd, right, values, &mut products);
+                for (at, product) in products.iter().enumerate() {
+                    left[at * self.height + row] = product * inverse;
+                }
+            }
+            orthonormalise(simd, &mut left, self.height);
+        });
         left
     }
 

@@ -117,7 +117,7 @@ fn into_lanes<S: Simd>(simd: S, blocks: &[[i16; WORDS]; MAX_BLOCKS], count: usiz
 
 /// Takes as many rows as a vector has lanes, and gives that many columns first.
 #[inline(always)]
-pub(in crate::codec) fn transposed<S: Simd>(simd: S, row: impl Fn(usize) -> S::i16s) -> [S::i16s; MAX_BLOCKS] {
+fn transposed<S: Simd>(simd: S, row: impl Fn(usize) -> S::i16s) -> [S::i16s; MAX_BLOCKS] {
     let mut held = [S::i16s::splat(simd, 0); MAX_BLOCKS];
     for (at, held) in held[..S::i16s::LEN].iter_mut().enumerate() {
         *held = row(at);
@@ -220,7 +220,7 @@ fn negated_by<V: SimdInt<S, Element = i16>, S: Simd>(values: V, signs: V, bit: i
 }
 
 #[inline(always)]
-fn hadamard<V: SimdInt<S>, S: Simd>(held: &mut [V; 16]) {
+pub(in crate::codec) fn hadamard<V: SimdInt<S>, S: Simd>(held: &mut [V; 16]) {
     butterflies(held, 1);
     butterflies(held, 2);
     butterflies(held, 4);

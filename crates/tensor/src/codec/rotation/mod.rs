@@ -11,7 +11,7 @@ use std::ops::{Add, Sub};
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x8, u8x32, u64x4};
 
-pub(super) use self::integers::{Integers, MAX_BLOCKS, transposed};
+pub(super) use self::integers::{Integers, MAX_BLOCKS, hadamard};
 use super::block::{BLOCK_LEN, BitPlane, Block, LANES, rows};
 use super::noise::draws;
 
@@ -32,7 +32,7 @@ pub(super) fn rotate<S: Simd>(simd: S, block: &mut Block, block_seed: u64, facto
     }
     for round in 0..ROUNDS {
         flip(simd, block, signs(simd, block_seed, round), if round == 0 { factor / GAIN } else { 1.0 / GAIN });
-        hadamard(simd, block);
+        hadamard_of_floats(simd, block);
     }
 }
 
@@ -43,7 +43,7 @@ pub(super) fn rotate_back<S: Simd>(simd: S, block: &mut Block, block_seed: u64) 
         return wide::rotate_back(simd, block, block_seed);
     }
     for round in (0..ROUNDS).rev() {
-        hadamard(simd, block);
+        hadamard_of_floats(simd, block);
         flip(simd, block, signs(simd, block_seed, round), 1.0 / GAIN);
     }
 }
@@ -63,7 +63,7 @@ fn flip<S: Simd>(simd: S, block: &mut Block, mut signs: BitPlane<S>, factor: f32
 
 /// Not normalised. Two passes over the block, each with as many rows as fit in a CPU's registers.
 #[inline(always)]
-fn hadamard<S: Simd>(simd: S, block: &mut Block) {
+fn hadamard_of_floats<S: Simd>(simd: S, block: &mut Block) {
     let rows = rows(block);
     for four in rows.as_chunks_mut::<4>().0 {
         let mut held = [f32x8::splat(simd, 0.0); 4];

@@ -1,30 +1,34 @@
-//! A row of blocks, each rotated at random and then written as a scale of one byte and a path through the trellis.
+//! Values in blocks, each rotated at random and then written as a scale of one byte and a path through the trellis.
+//!
+//! Neighbouring blocks of one rate make up [tiles](super::tile). Values are dealt to a tile's blocks in turn, so a
+//! vector's lanes hold neighbours in memory. Its bytes are each block's scale, and then the planes' halves likewise.
 
 use std::borrow::Cow;
 
-use fearless_simd::dispatch;
 use fearless_simd::prelude::*;
+use fearless_simd::{dispatch, f32x16, i32x16};
 use serde::{Deserialize, Serialize};
 
-use super::path::{self, BATCH};
-use super::rates::{DEVIATION, Rate};
-use crate::codec::block::{Aligned, BLOCK_LEN, Block};
-use crate::codec::factors::products::dot;
+use super::path::{self, Costs, Levels, Planes};
+use super::rates::{MAX_BITS, MEMORY, PERIODS, Rate};
+use super::tile::{self, ACROSS, DEVIATION, GAIN, LANES, Side, Signs, TILE_LEN, Tile};
+use crate::codec::block::{Aligned, BLOCK_LEN};
 use crate::codec::level::level;
-use crate::codec::noise::{block_seed, draw};
+use crate::codec::noise::draw;
 use crate::codec::packed::Fit;
-use crate::codec::rotation::{rotate, rotate_back};
 use crate::scratch::Scratch;
 
 /// Adding this leaves a small number's nearest integer in the low bits.
 const ROUNDER: f32 = (3 << 22) as f32;
 /// The values are about 1. A block with less energy counts as zeros.
 const LEAST_ENERGY: f32 = 1e-30;
+/// Decoded values are scaled so many at a time.
+const SPAN: usize = 512;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Blocks<'a> {
     /// What scales are multiples of.
-    step: f32,
+    pub step: f32,
     #[serde(borrow)]
     runs: Vec<Run<'a>>,
 }
@@ -33,15 +37,30 @@ pub(super) struct Blocks<'a> {
 #[derive(Serialize, Deserialize)]
 struct Run<'a> {
     block_bytes: u8,
-    #[serde(borrow)]
+    #[serde(borrow, serialize_with = "super::as_bytes")]
     blocks: Cow<'a, [u8]>,
 }
 
-/// One block as it is written.
+/// One tile as it is written.
 pub(super) struct Written<'a> {
     pub rate: &'static Rate,
-    pub scale: f32,
+    step: f32,
+    scales: &'a [u8],
     code: &'a [u8],
+}
+
+/// One tile, rotated back.
+pub(super) struct Decoded<'a> {
+    pub integers: &'a [i16],
+    /// Each block's, over and over.
+    scales: &'a [f32; SPAN + LANES],
+}
+
+/// An encoder's working memory.
+struct Room {
+    values: Scratch<f32>,
+    tiles: Scratch<Tile>,
+    trail: Scratch<Costs>,
 }
 
 impl Blocks<'_> {
@@ -51,23 +70,28 @@ impl Blocks<'_> {
         size_of::<f32>() + 1 + runs.map(|bytes| 2 + bytes.ilog(128) as usize + bytes).sum::<usize>()
     }
 
-    /// Encodes so many blocks at each rate. `fill` overwrites a block with the next values.
-    pub fn encode(counts: &[(&'static Rate, usize)], fit: Fit, seed: u64, mut fill: impl FnMut(&mut Block)) -> Self {
-        let (mut runs, mut scales) = (Vec::new(), Vec::new());
-        let mut batch = Scratch::<Block>::new(BATCH);
+    /// Encodes so many blocks at each rate. `fill` overwrites some blocks' room with the next values.
+    pub fn encode(counts: &[(&'static Rate, usize)], fit: Fit, seed: u64, mut fill: impl FnMut(&mut [f32])) -> Self {
+        let (mut runs, mut scales) = (Vec::new(), Vec::with_capacity(counts.iter().map(|(_, count)| count).sum()));
+        let (values, tiles) = (Scratch::new(TILE_LEN + LANES), Scratch::new(2));
+        let mut room = Room { values, tiles, trail: Scratch::new(MAX_BITS * PERIODS / MEMORY) };
         for &(rate, count) in counts.iter().filter(|(_, count)| *count > 0) {
             let mut bytes = vec![0; count * rate.block_bytes()];
-            for bytes in bytes.chunks_mut(BATCH * rate.block_bytes()) {
-                let blocks = &mut batch[..bytes.len() / rate.block_bytes()];
-                blocks.iter_mut().for_each(&mut fill);
-                write_paths(rate, fit, seed, blocks, bytes, &mut scales);
+            for bytes in bytes.chunks_mut(LANES * rate.block_bytes()) {
+                let count = bytes.len() / rate.block_bytes();
+                fill(&mut room.values[..count * BLOCK_LEN]);
+                let own = room.encode(rate, fit, draw(seed, scales.len() as u64), count, &mut bytes[count..]);
+                scales.extend(&own[..count]);
             }
             runs.push((rate, bytes));
         }
         let step = scales.iter().copied().fold(0.0, f32::max) / steps(u8::MAX);
-        let blocks = runs.iter_mut().flat_map(|(rate, bytes)| bytes.chunks_mut(rate.block_bytes()));
-        for (index, (block, scale)) in blocks.zip(scales).enumerate() {
-            block[0] = around(scale / step, draw(!block_seed(seed, index), scale.to_bits().into()) as u16);
+        let places = runs.iter_mut().flat_map(|(rate, bytes)| {
+            let block_bytes = rate.block_bytes();
+            bytes.chunks_mut(LANES * block_bytes).flat_map(move |tile| tile.split_at_mut(tile.len() / block_bytes).0)
+        });
+        for ((index, place), scale) in (0..).zip(places).zip(scales) {
+            *place = around(scale / step, draw(!seed, index << 32 | u64::from(scale.to_bits())) as u16);
         }
         let runs =
             runs.into_iter().map(|(rate, bytes)| Run { block_bytes: rate.block_bytes() as u8, blocks: bytes.into() });
@@ -84,55 +108,182 @@ impl Blocks<'_> {
             && self.runs.iter().map(count).sum::<Option<usize>>() == Some(value_count.div_ceil(BLOCK_LEN))
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Written<'_>> {
+    pub fn tiles(&self) -> impl Iterator<Item = Written<'_>> {
         self.runs.iter().flat_map(move |run| {
             let rate = Rate::with(run.block_bytes).expect("the rates were checked");
-            let written = move |block| Written::new(rate, self.step, block);
-            run.blocks.chunks_exact(rate.block_bytes()).map(written)
+            run.blocks.chunks(LANES * rate.block_bytes()).map(move |bytes| {
+                let (scales, code) = bytes.split_at(bytes.len() / rate.block_bytes());
+                Written { rate, step: self.step, scales, code }
+            })
+        })
+    }
+
+    /// Gives `take` each tile, if they were encoded with `seed`.
+    pub fn decode(&self, seed: u64, mut take: impl FnMut(&Decoded)) {
+        let (mut tile, Aligned(scales)) = (Scratch::<Tile>::new(1), &mut Aligned([0.0; SPAN + LANES]));
+        let (Aligned(planes), mut first_block) = (&mut Aligned([[[0; LANES]; MAX_BITS]; 2]), 0);
+        for written in self.tiles() {
+            written.decode(draw(seed, first_block), planes, &mut tile[0], scales);
+            take(&Decoded { integers: &tile[0].as_flattened()[..written.value_count()], scales });
+            first_block += written.scales.len() as u64;
+        }
+    }
+}
+
+impl Written<'_> {
+    pub fn value_count(&self) -> usize {
+        self.scales.len() * BLOCK_LEN
+    }
+
+    pub fn scales(&self) -> impl Iterator<Item = f32> {
+        self.scales.iter().map(|&byte| self.step * steps(byte))
+    }
+
+    pub fn largest_scale(&self) -> f32 {
+        self.step * steps(self.scales.iter().copied().fold(0, u8::max))
+    }
+
+    fn decode(&self, seed: u64, planes: &mut Planes, tile: &mut Tile, scales: &mut [f32; SPAN + LANES]) {
+        let (count, mut code) = (self.scales.len(), self.code);
+        dispatch!(level(), simd => {
+            for (half, size) in halves(self.rate) {
+                for plane in &mut planes[half][..self.rate.bits] {
+                    let bytes = code.split_off(..size * count).expect("the length was checked");
+                    match size {
+                        2 => plane.iter_mut().zip(bytes.as_chunks().0).for_each(|(it, two)| *it = i16::from_le_bytes(*two)),
+                        _ => plane.iter_mut().zip(bytes).for_each(|(it, &high)| *it = i16::from_le_bytes([0, high])),
+                    }
+                }
+            }
+            let signs = Signs::new(seed);
+            for lanes in Side::all(simd, count) {
+                let levels = Levels::new(lanes, self.rate, planes);
+                tile::rotate_back(lanes, &signs, #[inline(always)] |row| levels.row(row), tile);
+            }
+            if count < LANES {
+                for place in 1..BLOCK_LEN {
+                    let own = tile[place];
+                    tile.as_flattened_mut()[place * count..][..LANES].copy_from_slice(&own);
+                }
+            }
+            scales.iter_mut().zip(self.scales()).for_each(|(own, scale)| *own = scale / (DEVIATION * GAIN));
+        });
+        let mut done = count;
+        while done < scales.len() {
+            scales.copy_within(..done.min(SPAN + LANES - done), done);
+            done *= 2;
+        }
+    }
+}
+
+impl Decoded<'_> {
+    /// Adds its values from `first` on, each times `unit` and one of the `units`.
+    #[inline(always)]
+    pub fn add(&self, first: usize, total: &mut [f32], unit: f32, units: &[f32]) {
+        for (at, total) in (0..).step_by(SPAN).zip(total.chunks_mut(SPAN)) {
+            let (len, count) = (total.len(), self.integers.len() / BLOCK_LEN);
+            let (integers, units) = (&self.integers[first + at..][..len], &units[at..][..len]);
+            let scales =
+                &self.scales[if count == LANES { (first + at) % LANES } else { (first + at) % count }..][..len];
+            add_scaled(total, integers, scales, unit, units);
+        }
+    }
+}
+
+#[inline(always)]
+fn add_scaled(total: &mut [f32], integers: &[i16], scales: &[f32], unit: f32, units: &[f32]) {
+    for (((total, &integer), scale), own) in total.iter_mut().zip(integers).zip(scales).zip(units) {
+        *total += f32::from(integer) * scale * (own * unit);
+    }
+}
+
+/// The halves of the planes that are written, each with the bytes that it takes of a block's plane.
+fn halves(rate: &Rate) -> impl Iterator<Item = (usize, usize)> {
+    [(0, 2), (1, rate.periods / 8 - 2)].into_iter().filter(|&(_, size)| size > 0)
+}
+
+impl Room {
+    /// Writes the code of the first `count` blocks' values, and gives their scales.
+    fn encode(&mut self, rate: &Rate, fit: Fit, seed: u64, count: usize, mut code: &mut [u8]) -> [f32; LANES] {
+        let ([tile, levels], trail) = (self.tiles.first_chunk_mut().expect("there are two"), &mut self.trail[..]);
+        let Aligned(planes) = &mut Aligned([[[0; LANES]; MAX_BITS]; 2]);
+        let values = &self.values[..];
+        let deviations = dispatch!(level(), simd => round(simd, values, count, seed, tile));
+        dispatch!(level(), simd => {
+            let signs = Signs::new(seed);
+            for lanes in Side::all(simd, count) {
+                tile::rotate(lanes, &signs, tile);
+            }
+        });
+        dispatch!(level(), simd => for lanes in Side::all(simd, count) {
+            path::nearest(lanes, rate, tile, trail, planes);
+        });
+        for (half, size) in halves(rate) {
+            for plane in &planes[half][..rate.bits] {
+                let bytes = code.split_off_mut(..size * count).expect("the code has a block's size for each block");
+                match size {
+                    2 => bytes.as_chunks_mut().0.iter_mut().zip(plane).for_each(|(two, it)| *two = it.to_le_bytes()),
+                    _ => bytes.iter_mut().zip(plane).for_each(|(high, it)| *high = it.to_le_bytes()[1]),
+                }
+            }
+        }
+        dispatch!(level(), simd => {
+            for lanes in Side::all(simd, count) {
+                let own = Levels::new(lanes, rate, planes);
+                for row in 0..16 {
+                    lanes.store_line::<ACROSS>(&own.row(row), levels, row);
+                }
+            }
+            let overlaps = dots(tile, levels);
+            let energies = if let Fit::Nearest = fit { dots(levels, levels) } else { [0.0; LANES] };
+            std::array::from_fn(|lane| match fit {
+                _ if overlaps[lane] <= 0.0 => 0.0,
+                Fit::Unbiased => deviations[lane] * (BLOCK_LEN as f32 * DEVIATION * DEVIATION) / overlaps[lane],
+                Fit::Nearest => deviations[lane] * overlaps[lane] / energies[lane],
+            })
         })
     }
 }
 
-impl<'a> Written<'a> {
-    fn new(rate: &'static Rate, step: f32, block: &'a [u8]) -> Self {
-        Self { rate, scale: step * steps(block[0]), code: &block[1..] }
+/// Deals the values to `count` blocks in a tile's integers, and gives the root mean square of each block.
+#[inline(always)]
+fn round<S: Simd>(simd: S, values: &[f32], count: usize, seed: u64, tile: &mut Tile) -> [f32; LANES] {
+    let mut energies = [f32x16::splat(simd, 0.0); 2];
+    for at in 0..BLOCK_LEN {
+        for (energy, value) in energies.iter_mut().zip(load(simd, &values[at * count..])) {
+            *energy += value * value;
+        }
     }
-
-    /// Overwrites `block` with its values, if it is block `index` of those that were encoded with `seed`.
-    #[inline(always)]
-    pub fn decode<S: Simd>(&self, simd: S, seed: u64, index: usize, block: &mut Block) {
-        path::levels(simd, self.rate, self.code, self.scale, block);
-        rotate_back(simd, block, block_seed(seed, index));
+    let deviation = |energy: f32| if energy < LEAST_ENERGY { 0.0 } else { (energy / BLOCK_LEN as f32).sqrt() };
+    let deviations: [f32; LANES] = std::array::from_fn(|lane| deviation(energies[lane / 16][lane % 16]));
+    let factors = load(simd, &deviations.map(|deviation| if deviation > 0.0 { DEVIATION / deviation } else { 0.0 }));
+    // With this the rounding has no bias, and takes off the half that the rotation expects.
+    let dither = -f32::from(draw(seed, 0) as u16) / 65536.0;
+    for (at, integers) in tile.iter_mut().enumerate() {
+        let [low, high] = load(simd, &values[at * count..]);
+        let low: i32x16<S> = (low * factors[0] + dither + ROUNDER).bitcast();
+        let high: i32x16<S> = (high * factors[1] + dither + ROUNDER).bitcast();
+        low.narrow(high).store_slice(integers);
     }
+    deviations
 }
 
-/// Writes the paths of a batch, and appends its scales to those of the blocks before.
-fn write_paths(rate: &Rate, fit: Fit, seed: u64, blocks: &mut [Block], bytes: &mut [u8], scales: &mut Vec<f32>) {
-    let (Aligned(rounded), mut energies) = (&mut Aligned([[0; BLOCK_LEN]; BATCH]), [0.0; BATCH]);
-    dispatch!(level(), simd => for (lane, (block, energy)) in blocks.iter_mut().zip(&mut energies).enumerate() {
-        rotate(simd, block, block_seed(seed, scales.len() + lane), 1.0);
-        *energy = dot(simd, block, block);
-        let factor = DEVIATION / (energy.max(LEAST_ENERGY) / BLOCK_LEN as f32).sqrt();
-        for (own, value) in rounded[lane].iter_mut().zip(&*block) {
-            *own = (value * factor + ROUNDER).to_bits() as i16;
+#[inline(always)]
+fn load<S: Simd>(simd: S, values: &[f32]) -> [f32x16<S>; 2] {
+    let (low, high) = values[..LANES].split_at(16);
+    [f32x16::from_slice(simd, low), f32x16::from_slice(simd, high)]
+}
+
+/// The dot product of each lane's two blocks.
+#[inline(always)]
+fn dots(first: &Tile, second: &Tile) -> [f32; LANES] {
+    let mut sums = [0i32; LANES];
+    for (first, second) in first.iter().zip(second) {
+        for ((sum, &first), &second) in sums.iter_mut().zip(first).zip(second) {
+            *sum = sum.wrapping_add(i32::from(first) * i32::from(second));
         }
-    });
-    let words = path::nearest(rate, rounded, blocks.len());
-    let Aligned(levels) = &mut Aligned([0.0; BLOCK_LEN]);
-    dispatch!(level(), simd => for (lane, bytes) in bytes.chunks_mut(rate.block_bytes()).enumerate() {
-        let code = &mut bytes[1..];
-        for (plane, [low, high]) in code.chunks_mut(rate.periods / 8).zip(words.as_chunks().0) {
-            let bits = u32::from(low[lane] as u16) | u32::from(high[lane] as u16) << 16;
-            plane.iter_mut().zip(bits.to_le_bytes()).for_each(|(byte, bits)| *byte = bits);
-        }
-        path::levels(simd, rate, code, 1.0, levels);
-        let overlap = dot(simd, &blocks[lane], levels);
-        scales.push(match fit {
-            _ if energies[lane] < LEAST_ENERGY || overlap <= 0.0 => 0.0,
-            Fit::Unbiased => energies[lane] / overlap,
-            Fit::Nearest => overlap / dot(simd, levels, levels),
-        });
-    });
+    }
+    sums.map(|sum| sum as f32)
 }
 
 /// A scale's byte is a float with four bits of exponent and four of fraction.

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::Blocks;
 use super::rates::Rate;
+use super::tile::TILE_LEN;
 use crate::chunk;
-use crate::codec::block::{Aligned, BLOCK_LEN};
+use crate::codec::block::BLOCK_LEN;
 use crate::codec::factors::products::{Directions, add_outer};
 use crate::codec::level::level;
 use crate::codec::noise::draw;
@@ -31,10 +32,10 @@ pub(super) struct Matrix<'a> {
     /// That of a row at the mean level.
     pub unit: f32,
     /// One for each row.
-    #[serde(borrow)]
+    #[serde(borrow, serialize_with = "super::as_bytes")]
     pub levels: Cow<'a, [u8]>,
     /// Half a byte for each column: by how many quarters of an octave its unit is below 1. Empty if all are 1.
-    #[serde(borrow)]
+    #[serde(borrow, serialize_with = "super::as_bytes")]
     pub columns: Cow<'a, [u8]>,
     /// What each direction's product is multiplied by.
     pub strengths: Vec<f32>,
@@ -122,13 +123,15 @@ impl Matrix<'_> {
         }
         for (layer, count) in layers.into_iter().enumerate().filter(|&(_, count)| count > 0) {
             let (values, seed) = (&mut unsent[..count * (rows.len() + columns.len())], draw(seed, layer as u64));
-            let mut rest = values.chunks(BLOCK_LEN);
-            let blocks = Blocks::encode(&[(factor_rate(), rest.len())], Fit::Nearest, seed, |block| {
+            let (counts, mut rest) = ([(factor_rate(), values.len().div_ceil(BLOCK_LEN))], values.chunks(TILE_LEN));
+            let blocks = Blocks::encode(&counts, Fit::Nearest, seed, |tile| {
                 let own = rest.next().expect("they were counted");
-                block[..own.len()].copy_from_slice(own);
-                block[own.len()..].fill(0.0);
+                tile[..own.len()].copy_from_slice(own);
+                tile[own.len()..].fill(0.0);
             });
-            add_layer(&blocks, seed, -1.0, values);
+            if layers.get(layer + 1).is_some_and(|&next| next > 0) {
+                add_layer(&blocks, seed, -1.0, values);
+            }
             self.layers.push((count as u8, blocks));
         }
     }
@@ -143,22 +146,22 @@ impl Matrix<'_> {
         for (layer, (count, blocks)) in self.layers.iter().enumerate() {
             add_layer(blocks, draw(seed, layer as u64), 1.0, &mut values[..usize::from(*count) * len]);
         }
-        for (direction, strength) in values.chunks(len).zip(&self.strengths) {
+        factors.left.reserve(self.strengths.len() * rows.len());
+        factors.right.reserve(self.strengths.len() * columns.len());
+        dispatch!(level(), _simd => for (direction, strength) in values.chunks(len).zip(&self.strengths) {
             let (left, right) = direction.split_at(rows.len());
             factors.left.extend(left.iter().zip(&rows).map(|(value, unit)| value * strength * unit));
             factors.right.extend(right.iter().zip(&columns).map(|(value, unit)| value * unit));
-        }
+        });
         factors
     }
 }
 
-fn add_layer(blocks: &Blocks, seed: u64, sign: f32, values: &mut [f32]) {
-    let Aligned(block) = &mut Aligned([0.0; BLOCK_LEN]);
-    dispatch!(level(), simd => for (index, (written, values)) in blocks.iter().zip(values.chunks_mut(BLOCK_LEN)).enumerate() {
-        written.decode(simd, seed, index, block);
-        for (value, own) in values.iter_mut().zip(&*block) {
-            *value += sign * own;
-        }
+fn add_layer(blocks: &Blocks, seed: u64, sign: f32, mut values: &mut [f32]) {
+    static ONES: [f32; TILE_LEN] = [1.0; TILE_LEN];
+    blocks.decode(seed, |tile| {
+        let own = values.split_off_mut(..tile.integers.len().min(values.len())).unwrap_or_default();
+        dispatch!(level(), _simd => tile.add(0, own, sign, &ONES));
     });
 }
 
@@ -175,7 +178,10 @@ impl Factors {
 
     /// No value of their product is larger, but for rounding. It may be NaN.
     pub fn peak(&self, height: usize, width: usize) -> f32 {
-        let directions = self.left.chunks(height).zip(self.right.chunks(width));
-        directions.map(|(left, right)| chunk::peak(left) * chunk::peak(right)).fold(0.0, |sum, peak| sum + peak)
+        let mut peak = 0.0;
+        dispatch!(level(), _simd => for (left, right) in self.left.chunks(height).zip(self.right.chunks(width)) {
+            peak += chunk::peak(left) * chunk::peak(right);
+        });
+        peak
     }
 }

@@ -16,22 +16,22 @@ mod order;
 mod path;
 mod rates;
 mod survey;
+mod tile;
 mod zeros;
 
 use fearless_simd::dispatch;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use self::blocks::Blocks;
 use self::matrix::Matrix;
 use self::order::Order;
 use self::zeros::Zeros;
-use super::block::{Aligned, BLOCK_LEN};
-use super::factors::products::dot;
+use super::block::BLOCK_LEN;
 use super::format::SEED_BYTES;
 use super::level::level;
 use super::noise::draw;
 use super::packed::Fit;
-use super::rotation::GAIN;
+use crate::scratch::Scratch;
 
 /// A row that is narrower counts as the end of the one before, so that describing rows has a bounded cost.
 const LEAST_WIDTH: usize = 4;
@@ -55,38 +55,54 @@ pub(super) struct Trellis<'a> {
     zeros: Zeros,
 }
 
-/// Encodes `values` in `size` bytes and its gains, and spoils them.
-pub(super) fn encode(values: &mut [f32], row_starts: &[u32], size: usize, fit: Fit, seed: u64) -> Vec<u8> {
-    let (mut bytes, value_count) = (seed.to_le_bytes().to_vec(), values.len());
+/// Encodes `values` over `divisor` in `size` bytes and its gains.
+pub(super) fn encode(values: &[f32], divisor: f32, row_starts: &[u32], size: usize, fit: Fit, seed: u64) -> Vec<u8> {
+    let (mut bytes, value_count) = (Vec::with_capacity(size), values.len());
+    bytes.extend(seed.to_le_bytes());
     let (mut matrices, mut zeros, mut start) = (Vec::new(), Zeros::default(), 0);
     for (index, [height, width]) in shapes(row_starts, value_count).into_iter().enumerate() {
-        let own = &values[start..][..height * width];
-        let Some(energies) = survey::row_energies(own, width) else {
-            bytes.resize(size, 0);
-            return bytes;
-        };
-        for (row, values) in own.chunks(width).enumerate().filter(|&(row, _)| energies[row] > 0.0) {
-            zeros.note(start + row * width, values);
+        let (own, mut energies) = (&values[start..][..height * width], Vec::with_capacity(height));
+        for row in own.chunks(width) {
+            let Some(energy) = survey::energy(row) else {
+                bytes.resize(size, 0);
+                return bytes;
+            };
+            if energy > 0.0 {
+                zeros.note(start, row);
+            }
+            energies.push(energy);
+            start += width;
         }
         let share = size as f64 * own.len() as f64 / value_count as f64;
         matrices.push(survey::describe(own, energies, share, matrix_seed(seed, index)));
-        start += own.len();
     }
-    zeros.spare(values, |values| add_factors(&matrices, seed, -1.0, values));
+    let less_factors = matrices.iter().any(|matrix| !matrix.strengths.is_empty()).then(|| {
+        let mut rest = Scratch::new(value_count);
+        rest.copy_from_slice(values);
+        zeros.spare(&mut rest, |rest| add_factors(&matrices, seed, -1.0, rest));
+        rest
+    });
+    let values = less_factors.as_deref().unwrap_or(values);
 
     let order = Order::of(&matrices);
     let described = postcard::experimental::serialized_size(&matrices).expect("plain data always encodes");
-    let (rates, mut pieces) = (order.rates(size.saturating_sub(SEED_BYTES + described).max(size / 2)), order.blocks());
-    let rest = Blocks::encode(&rates, fit, seed, |block| {
-        let pieces = pieces.next().expect("the blocks were counted");
-        dispatch!(level(), _simd => for piece in pieces {
-            let own = values[piece.in_chunk()].iter().zip(order.column_units(piece));
-            for (levelled, (value, unit)) in block[piece.in_block()].iter_mut().zip(own) {
-                *levelled = value / (unit * piece.unit);
+    let (rates, mut cursor) = (order.rates(size.saturating_sub(SEED_BYTES + described).max(size / 2)), order.cursor());
+    let mut inverses = Vec::from_iter(matrices.iter().map(Matrix::column_units));
+    inverses.iter_mut().flatten().for_each(|unit| *unit = unit.recip());
+    let mut rest = Blocks::encode(&rates, fit, seed, |tile| {
+        let mut filled = 0;
+        dispatch!(level(), _simd => for (at, piece) in cursor.take(tile.len()) {
+            let (own, inverse) = (&values[piece.in_chunk()], piece.unit.recip());
+            let columns = &inverses[piece.matrix()][piece.in_row()];
+            for ((levelled, value), column) in tile[at..].iter_mut().zip(own).zip(columns) {
+                *levelled = value * inverse * column;
             }
+            filled = at + own.len();
         });
-        block[pieces[pieces.len() - 1].in_block().end..].fill(0.0);
+        tile[filled..].fill(0.0);
     });
+    rest.step /= divisor;
+    matrices.iter_mut().flat_map(|matrix| &mut matrix.strengths).for_each(|strength| *strength /= divisor);
     let mut bytes = postcard::to_extend(&Body { matrices, rest }, bytes).expect("plain data always encodes");
     bytes.resize(size.max(bytes.len()), 0);
     bytes.extend(zeros.to_bytes(value_count));
@@ -117,6 +133,11 @@ fn shapes(row_starts: &[u32], value_count: usize) -> Vec<[usize; 2]> {
     if all.len() > MATRICES_PER_BLOCK * value_count.div_ceil(BLOCK_LEN) { shapes(&[], value_count) } else { all }
 }
 
+/// All at once. serde would otherwise write them one by one.
+fn as_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
 fn matrix_seed(seed: u64, index: usize) -> u64 {
     draw(!seed, index as u64)
 }
@@ -141,35 +162,35 @@ impl<'a> Trellis<'a> {
         }
         let zeros = Zeros::from_bytes(bytes.get(size.max(bytes.len() - after_body.len())..)?, value_count)?;
         let order = Order::of(&body.matrices);
-        body.rest.hold(order.value_count()).then_some(Self { seed: u64::from_le_bytes(*seed), body, order, zeros })
+        body.rest.hold(order.value_count).then_some(Self { seed: u64::from_le_bytes(*seed), body, order, zeros })
     }
 
     /// Adds its values.
     pub fn add_to(&self, total: &mut [f32]) {
-        let Aligned(block) = &mut Aligned([0.0; BLOCK_LEN]);
+        let (columns, mut cursor) = (self.column_units(), self.order.cursor());
         self.zeros.spare(total, |total| {
-            let blocks = self.body.rest.iter().zip(self.order.blocks()).enumerate();
-            dispatch!(level(), simd => for (index, (written, pieces)) in blocks {
-                written.decode(simd, self.seed, index, block);
-                for piece in pieces {
-                    let own = block[piece.in_block()].iter().zip(self.order.column_units(piece));
-                    for (total, (value, unit)) in total[piece.in_chunk()].iter_mut().zip(own) {
-                        *total += value * (unit * piece.unit);
-                    }
-                }
+            self.body.rest.decode(self.seed, |tile| {
+                dispatch!(level(), _simd => for (at, piece) in cursor.take(tile.integers.len()) {
+                    tile.add(at, &mut total[piece.in_chunk()], piece.unit, &columns[piece.matrix()][piece.in_row()]);
+                });
             });
             add_factors(&self.body.matrices, self.seed, 1.0, total);
         });
+    }
+
+    fn column_units(&self) -> Vec<Vec<f32>> {
+        self.body.matrices.iter().map(Matrix::column_units).collect()
     }
 
     /// None of its magnitudes is larger, and it is infinite if any might not be finite.
     pub fn peak(&self) -> f32 {
         // A thousandth more covers rounding, and the least normal number covers that of subnormal ones.
         let rounded_up = |bound: f32| if bound == 0.0 { 0.0 } else { bound * 1.001 + f32::MIN_POSITIVE };
-        let of_rest = self.body.rest.iter().zip(self.order.blocks()).flat_map(|(written, pieces)| {
-            // A rotation keeps lengths, and no value on its way is more than `GAIN` times as large.
-            let length = rounded_up(written.scale * written.rate.length()) * GAIN / GAIN;
-            pieces.iter().map(move |piece| length * piece.unit)
+        let mut cursor = self.order.cursor();
+        let of_rest = self.body.rest.tiles().map(|tile| {
+            let unit = cursor.take(tile.value_count()).map(|(_, piece)| piece.unit).fold(0.0, f32::max);
+            // A rotation keeps lengths.
+            rounded_up(tile.largest_scale() * tile.rate.length()) * unit
         });
         let of_factors =
             self.body.matrices.iter().enumerate().map(|(index, matrix)| {
@@ -181,17 +202,19 @@ impl<'a> Trellis<'a> {
 
     /// The expected squared error, if it was encoded without bias.
     pub fn noise(&self) -> f64 {
-        let of_block = |(written, pieces): (blocks::Written, &[order::Piece])| {
-            let units = pieces.iter().map(|piece| {
-                let columns = self.order.column_units(piece);
-                f64::from(piece.unit).powi(2) * f64::from(dispatch!(level(), simd => dot(simd, columns, columns)))
-            });
-            let distortion = f64::from(written.rate.distortion);
-            f64::from(written.scale).powi(2) * distortion * (1.0 - distortion) * units.sum::<f64>()
+        let mean_square = |units: &Vec<f32>| crate::clip::squared_length(units) / units.len() as f64;
+        let (columns, mut cursor) = (Vec::from_iter(self.column_units().iter().map(mean_square)), self.order.cursor());
+        let of_tile = |tile: blocks::Written| {
+            let pieces = cursor.take(tile.value_count());
+            let units =
+                pieces.map(|(_, it)| f64::from(it.unit).powi(2) * columns[it.matrix()] * it.in_row().len() as f64);
+            let scales = tile.scales().map(|scale| f64::from(scale).powi(2)).sum::<f64>();
+            let distortion = f64::from(tile.rate.distortion);
+            scales * BLOCK_LEN as f64 / tile.value_count() as f64 * distortion * (1.0 - distortion) * units.sum::<f64>()
         };
         // Zeros take no noise. They are taken to be spread evenly.
         let zeros = self.zeros.0.iter().map(|run| run.len()).sum::<usize>() as f64;
-        let kept = (1.0 - zeros / self.order.value_count().max(1) as f64).max(0.0);
-        kept * self.body.rest.iter().zip(self.order.blocks()).map(of_block).sum::<f64>()
+        let kept = (1.0 - zeros / self.order.value_count.max(1) as f64).max(0.0);
+        kept * self.body.rest.tiles().map(of_tile).sum::<f64>()
     }
 }

@@ -1,128 +1,200 @@
 //! From a block's bits to its levels, and Viterbi's search for the bits whose levels are nearest to a block.
 //!
-//! Value `phase` of period `period` is at `phase * PERIODS + period` in the block, so that a vector holds one phase.
-//! The string is written in planes: a number for each place in a period, in which bit `period` is that period's.
+//! Value `phase` of period `period` is at place `phase * PERIODS + period`, so that a tile's row is half of one phase.
+//! The string is written in planes: a number for each place in a period, in which each period has a bit, the first
+//! period the highest.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{dispatch, f32x16, u32x16};
 
-use super::rates::{MAX_BITS, MEMORY, PERIOD, PERIODS, Rate, STATES, WINDOWS};
-use crate::codec::block::{BLOCK_LEN, Block};
-use crate::codec::level::level;
-use crate::codec::rotation::transposed;
+use super::rates::{MAX_BITS, MEMORY, PERIODS, Rate, STATES, Step, TABLE_LEN};
+use super::tile::{LANES, Lanes, Line, Side, Tile};
+use crate::codec::block::{Aligned, BLOCK_LEN};
 
-/// Blocks that are searched side by side, each in a lane of its own.
-pub(super) const BATCH: usize = 32;
-/// How far behind the other states begin than state 0, in which every string does.
-const HANDICAP: i16 = 8000;
+/// A tile's planes: for the first 16 periods and for the others, each plane's bits.
+pub(super) type Planes = [[Lanes; MAX_BITS]; 2];
+/// What the search notes for every [`MEMORY`] bits of the string: each state's cost.
+pub(super) type Costs = [Lanes; STATES];
+/// The lowest bits of a cost, which say in which state its path was [`MEMORY`] bits ago.
+const TAG: u16 = STATES as u16 - 1;
 
-/// A number for each block of a batch.
-type Lanes = [i16; BATCH];
-/// A block in the search's integers.
-type Rounded = [i16; BLOCK_LEN];
+/// The levels of some blocks.
+pub(super) struct Levels<'a, S: Simd> {
+    lanes: Side<S>,
+    rate: &'a Rate,
+    /// Those of the period before come first.
+    planes: [[S::i16s; MEMORY + MAX_BITS]; 2],
+}
 
-/// Overwrites `block` with the levels that `code` stands for, times `scale`.
-#[inline(always)]
-pub(super) fn levels<S: Simd>(simd: S, rate: &Rate, code: &[u8], scale: f32, block: &mut Block) {
-    // The planes of the period before come first.
-    let mut planes = [0; MEMORY + MAX_BITS];
-    if rate.periods == PERIODS {
-        for (plane, bytes) in planes[MEMORY..].iter_mut().zip(code.as_chunks().0) {
-            *plane = u32::from_le_bytes(*bytes);
+impl<'a, S: Simd> Levels<'a, S> {
+    #[inline(always)]
+    pub fn new(lanes: Side<S>, rate: &'a Rate, written: &Planes) -> Self {
+        let mut planes = [[lanes.splat(0); MEMORY + MAX_BITS]; 2];
+        for (planes, written) in planes.iter_mut().zip(written) {
+            for (plane, written) in planes[MEMORY..].iter_mut().zip(&written[..rate.bits]) {
+                *plane = lanes.load(written);
+            }
         }
-    } else {
-        for (plane, bytes) in planes[MEMORY..].iter_mut().zip(code.chunks(rate.periods / 8)) {
-            *plane = bytes.iter().rev().fold(0, |plane, &byte| plane << 8 | u32::from(byte));
+        for at in (0..MEMORY).rev() {
+            let (early, late) = (planes[0][at + rate.bits], planes[1][at + rate.bits]);
+            planes[0][at] = (early.cast_unsigned() >> 1).cast_signed();
+            planes[1][at] = (late.cast_unsigned() >> 1).cast_signed() | early << 15;
         }
+        Self { lanes, rate, planes }
     }
-    for at in (0..MEMORY).rev() {
-        planes[at] = planes[at + rate.bits] << 1;
-    }
-    let is_coded = u32x16::from_fn(simd, |lane| 16 + lane as u32).simd_lt(rate.periods as u32);
-    let to_sign = u32x16::from_fn(simd, |lane| 31 - lane as u32);
-    for (phase, values) in rate.phases.iter().zip(block.as_chunks_mut::<PERIODS>().0) {
-        let mut sums = [f32x16::splat(simd, 0.0); 2];
-        let window: [u32; MEMORY + 1] = *planes[phase.place..].first_chunk().expect("there are planes for each place");
-        for (tap, amplitude) in phase.taps.iter().zip(rate.amplitudes) {
-            let odd = window.iter().zip(tap).fold(0, |odd, (plane, tap)| odd ^ plane & tap);
-            let (odd, amplitude) = (u32x16::splat(simd, odd), (amplitude * scale).to_bits());
-            sums[0] += (odd << to_sign & 1 << 31 ^ amplitude).bitcast::<f32x16<S>>();
-            sums[1] += (odd << (to_sign - 16) & 1 << 31 ^ amplitude).bitcast::<f32x16<S>>();
+
+    #[inline(always)]
+    pub fn row(&self, row: usize) -> Line<S> {
+        let (phase, zero) = (&self.rate.phases[row / 2], self.lanes.splat(0));
+        let window = &self.planes[row % 2][phase.place..][..=MEMORY];
+        let mut held = [self.lanes.splat(self.rate.top); 16];
+        for (tap, &amplitude) in phase.taps.iter().zip(&self.rate.amplitudes) {
+            let (mut odd, twice) = (zero, self.lanes.splat(2 * amplitude));
+            for (&plane, &tap) in window.iter().zip(tap) {
+                odd ^= plane & tap;
+            }
+            for level in &mut held {
+                (*level, odd) = (*level - (odd >> 15 & twice), odd + odd);
+            }
         }
-        sums[0].store_slice(&mut values[..16]);
-        is_coded.select(sums[1], f32x16::splat(simd, 0.0)).store_slice(&mut values[16..]);
+        match self.rate.periods.saturating_sub(row % 2 * 16) {
+            0 => held = [zero; 16],
+            8 => held[8..].fill(zero),
+            _ => {}
+        }
+        held
     }
 }
 
-/// The codes of the first `count` blocks, sixteen bits at a time. The search is in integers, which may wrap: only
-/// differences of scores count.
-pub(super) fn nearest(rate: &Rate, blocks: &[Rounded; BATCH], count: usize) -> [Lanes; 2 * MAX_BITS] {
-    let mut words = [[0; BATCH]; 2 * MAX_BITS];
-    dispatch!(level(), simd => search(simd, rate, blocks, count, &mut words));
-    words
+/// Writes the planes whose levels are nearest to these rotated blocks. `trail` is room for the search's notes.
+///
+/// A cost is a sum of squared errors, and stays at the top if it would overflow. Its [`TAG`] comes along with it through
+/// each choice, so no choice needs to be noted.
+#[inline(always)]
+pub(super) fn nearest<S: Simd>(lanes: Side<S>, rate: &Rate, tile: &Tile, trail: &mut [Costs], planes: &mut Planes) {
+    let Aligned(tables) = &mut Aligned([[0; TABLE_LEN * LANES + LANES]; 2]);
+    // Every string begins in state 0.
+    let [mut costs, mut others] = [[S::u16s::splat(lanes.simd, u16::MAX); STATES]; 2];
+    costs[0] = S::u16s::splat(lanes.simd, 0);
+    let (mut period, mut place) = (0, 0);
+    let trail = &mut trail[..rate.bits * rate.periods / MEMORY];
+    for noted in &mut *trail {
+        let (mut before, mut after) = (&mut costs, &mut others);
+        for _ in 0..MEMORY {
+            let step = &rate.steps[place];
+            for (group, table) in step.groups.iter().zip(&mut *tables) {
+                let values = group.phases.clone().map(|phase| &tile[(phase * PERIODS + period) % BLOCK_LEN]);
+                match (rate.searched_levels.len(), group.phases.len()) {
+                    (2, 2) => tabulate::<S, 2, 2>(lanes, rate, values, table),
+                    (2, 3) => tabulate::<S, 2, 3>(lanes, rate, values, table),
+                    (2, 4) => tabulate::<S, 2, 4>(lanes, rate, values, table),
+                    (4, 1) => tabulate::<S, 4, 1>(lanes, rate, values, table),
+                    (4, 2) => tabulate::<S, 4, 2>(lanes, rate, values, table),
+                    (8, 1) => tabulate::<S, 8, 1>(lanes, rate, values, table),
+                    (16, 1) => tabulate::<S, 16, 1>(lanes, rate, values, table),
+                    (32, 1) => tabulate::<S, 32, 1>(lanes, rate, values, table),
+                    _ => unreachable!("no rate has such a group"),
+                }
+            }
+            match step.groups.len() {
+                0 => extend::<S, 0>(lanes.simd, before, step, tables, after),
+                1 => extend::<S, 1>(lanes.simd, before, step, tables, after),
+                _ => extend::<S, 2>(lanes.simd, before, step, tables, after),
+            }
+            (before, after) = (after, before);
+            (period, place) = if place + 1 == rate.bits { (period + 1, 0) } else { (period, place + 1) };
+        }
+        for (cost, noted) in costs.iter().zip(noted) {
+            lanes.store(cost.cast_signed(), noted);
+        }
+        let least = least::<S>(&costs) & !TAG;
+        for (state, cost) in (0..).zip(&mut costs) {
+            *cost = (*cost - least) & !TAG | state;
+        }
+    }
+    trace_back(lanes, rate, (least::<S>(&costs) & TAG).cast_signed(), trail, planes);
 }
 
 #[inline(always)]
-fn search<S: Simd>(simd: S, rate: &Rate, blocks: &[Rounded; BATCH], count: usize, words: &mut [Lanes]) {
-    let zero = S::i16s::splat(simd, 0);
-    // For each bit of the string, and in it for each state, whether the oldest bit of the best window was 0.
-    let mut choices = Vec::with_capacity(rate.bits * rate.periods);
-    for first in (0..count).step_by(S::i16s::LEN) {
-        let lanes = first..first + S::i16s::LEN;
-        let mut values = [zero; BLOCK_LEN];
-        for (nth, square) in values.chunks_exact_mut(S::i16s::LEN).enumerate() {
-            let own = |lane: usize| &blocks[first + lane][nth * S::i16s::LEN..][..S::i16s::LEN];
-            let turned = transposed(
-                simd,
-                #[inline(always)]
-                |lane| S::i16s::from_slice(simd, own(lane)),
-            );
-            square.copy_from_slice(&turned[..S::i16s::LEN]);
+fn least<S: Simd>(costs: &[S::u16s; STATES]) -> S::u16s {
+    let mut least = costs[0];
+    for cost in costs {
+        least = least.min(*cost);
+    }
+    least
+}
+
+/// Costs, each in [`LANES`] numbers of which a vector fills the first.
+type Table = [u16; TABLE_LEN * LANES + LANES];
+
+/// Writes the cost of each choice of levels for these values. The first value's choice changes fastest.
+#[inline(always)]
+fn tabulate<'a, S: Simd, const LEVELS: usize, const VALUES: usize>(
+    lanes: Side<S>,
+    rate: &Rate,
+    mut values: impl Iterator<Item = &'a Lanes>,
+    table: &mut Table,
+) {
+    let levels = &rate.searched_levels[..LEVELS];
+    // No error may be so large that its square overflows.
+    let (most, shift) = (lanes.splat(i16::from(u8::MAX) - levels[0][0]), rate.search_shift);
+    let mut searched = [most; VALUES];
+    for (searched, value) in searched.iter_mut().zip(&mut values) {
+        *searched = ((lanes.load(value) + (1 << shift >> 1)) >> shift).min(most).max(-most);
+    }
+    for (choice, entry) in table.as_chunks_mut::<LANES>().0[..LEVELS.pow(VALUES as u32)].iter_mut().enumerate() {
+        let mut sum = S::u16s::splat(lanes.simd, 0);
+        for (nth, &value) in (0..).zip(&searched) {
+            let error = value - lanes.load(&levels[choice / LEVELS.pow(nth) % LEVELS]);
+            sum = sum.saturating_add((error * error).cast_unsigned() & !TAG);
         }
-        let mut scores = [zero - HANDICAP; STATES];
-        scores[0] = zero;
-        choices.clear();
-        for period in 0..rate.periods {
-            let mut phase = 0;
-            for place in 0..rate.bits {
-                let mut windows = [zero; WINDOWS];
-                for window in 0..WINDOWS {
-                    windows[window] = scores[window % STATES];
-                }
-                while phase < PERIOD && rate.phases[phase].place == place {
-                    let value = values[phase * PERIODS + period];
-                    for (score, &[level, half_square]) in windows.iter_mut().zip(&rate.phases[phase].levels) {
-                        *score += value * level - half_square;
-                    }
-                    phase += 1;
-                }
-                let mut choice = zero.cast_unsigned();
-                for state in (0..STATES).rev() {
-                    let lead = windows[2 * state + 1] - windows[2 * state];
-                    scores[state] = windows[2 * state] + lead.max(zero);
-                    choice = (choice + choice) | (lead.cast_unsigned() >> 15);
-                }
-                choices.push(choice);
-            }
-        }
-        let (mut best, mut state) = (zero, zero);
-        for other in 1..STATES {
-            let lead = scores[other] - scores[0];
-            state = lead.simd_gt(best).select(zero + other as i16, state);
-            best = best.max(lead);
-        }
-        let mut state = state.cast_unsigned();
-        for (half, choices) in choices.chunks(16 * rate.bits).enumerate().rev() {
-            let mut planes = [zero.cast_unsigned(); MAX_BITS];
-            for period in choices.chunks(rate.bits).rev() {
-                for (&choice, plane) in period.iter().zip(&mut planes).rev() {
-                    *plane = (*plane + *plane) | (state >> (MEMORY as u32 - 1));
-                    state = ((state + state) | (!choice >> state & 1)) & (STATES as u16 - 1);
+        sum.store_slice(&mut entry[..S::u16s::LEN]);
+    }
+}
+
+/// Writes the costs `after` one more bit.
+#[inline(always)]
+fn extend<S: Simd, const GROUPS: usize>(
+    simd: S,
+    before: &[S::u16s; STATES],
+    step: &Step,
+    tables: &[Table; 2],
+    after: &mut [S::u16s; STATES],
+) {
+    let groups = &step.groups[..GROUPS];
+    for (pair, &costs) in before.as_chunks::<2>().0.iter().enumerate() {
+        for state in [pair, pair + STATES / 2] {
+            let mut both = costs;
+            for (oldest, cost) in both.iter_mut().enumerate() {
+                for (group, table) in groups.iter().zip(tables) {
+                    let at = usize::from(group.entries[2 * state + oldest]) * 4;
+                    *cost = cost.saturating_add(S::u16s::from_slice(simd, &table[at..][..S::u16s::LEN]));
                 }
             }
-            for (place, plane) in planes[..rate.bits].iter().enumerate() {
-                plane.cast_signed().store_slice(&mut words[2 * place + half][lanes.clone()]);
+            after[state] = both[0].min(both[1]);
+        }
+    }
+}
+
+/// Writes the string that ends in `state`. A state is the last [`MEMORY`] bits, the newest highest.
+#[inline(always)]
+fn trace_back<S: Simd>(lanes: Side<S>, rate: &Rate, mut state: S::i16s, trail: &[Costs], planes: &mut Planes) {
+    for planes in &mut *planes {
+        planes[..rate.bits].iter_mut().for_each(|plane| lanes.store(lanes.splat(0), plane));
+    }
+    let (mut period, mut place) = (rate.periods, 0);
+    for noted in trail.iter().rev() {
+        let mut costs = [state; STATES];
+        for (cost, noted) in costs.iter_mut().zip(noted) {
+            *cost = lanes.load(noted);
+        }
+        for bit in (0..MEMORY).rev() {
+            (period, place) = if place == 0 { (period - 1, rate.bits - 1) } else { (period, place - 1) };
+            let (ones, plane) = (state << (15 - bit as u32) >> 15, &mut planes[period / 16 % 2][place]);
+            lanes.store(lanes.load(plane) | ones & (0x8000u16 >> (period % 16)) as i16, plane);
+            for low in 0..1 << bit {
+                costs[low] ^= (costs[low] ^ costs[low + (1 << bit)]) & ones;
             }
         }
+        state = costs[0] & TAG as i16;
     }
 }

@@ -5,8 +5,10 @@
 //! bit has a say in several values, and the string acts as one vector code for the whole block (Marcellin and Fischer,
 //! 1990). The numbers were found by hill climbing on Gaussian values, and are part of the format.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
+use super::tile::{DEVIATION, LANES, Lanes, ROUNDING};
 use crate::codec::block::BLOCK_LEN;
 
 /// The pattern of places and taps repeats after so many values.
@@ -17,8 +19,8 @@ pub(super) const MEMORY: usize = 4;
 pub(super) const STATES: usize = 1 << MEMORY;
 pub(super) const WINDOWS: usize = 2 * STATES;
 pub(super) const MAX_BITS: usize = 28;
-/// What the search takes as the deviation of the values, which it rounds to integers.
-pub(super) const DEVIATION: f32 = 24.0;
+/// The most choices of levels that the search tabulates together.
+pub(super) const TABLE_LEN: usize = 32;
 
 /// Below one bit a value, several values share a window. The first has the first of these taps, and so on.
 const SHARED_TAPS: &[&[u8]] = &[&[21, 12], &[19, 14], &[29, 6], &[15, 25], &[20, 9], &[27, 29], &[22, 9], &[23, 30]];
@@ -26,7 +28,8 @@ const SHARED_TAPS: &[&[u8]] = &[&[21, 12], &[19, 14], &[29, 6], &[15, 25], &[20,
 /// Bits a period, periods, the mean squared error for standard normal values, the amplitudes, and the taps.
 type Numbers = (usize, usize, f32, &'static [f32], &'static [&'static [u8]]);
 
-const NUMBERS: [Numbers; 17] = [
+pub(super) const RATE_COUNT: usize = 17;
+const NUMBERS: [Numbers; RATE_COUNT] = [
     (1, 16, 0.9374, &[0.354], SHARED_TAPS),
     (1, PERIODS, 0.8747, &[0.354], SHARED_TAPS),
     (2, 24, 0.8142, &[0.497], SHARED_TAPS),
@@ -47,7 +50,7 @@ const NUMBERS: [Numbers; 17] = [
 ];
 
 /// From the coarsest to the finest.
-pub(super) static RATES: LazyLock<[Rate; NUMBERS.len()]> = LazyLock::new(|| NUMBERS.map(Rate::new));
+pub(super) static RATES: LazyLock<[Rate; RATE_COUNT]> = LazyLock::new(|| NUMBERS.map(Rate::new));
 
 pub(super) struct Rate {
     /// For each period.
@@ -56,8 +59,17 @@ pub(super) struct Rate {
     pub periods: usize,
     /// The mean squared error for standard normal values, before the code is scaled to be unbiased.
     pub distortion: f32,
-    pub amplitudes: &'static [f32],
+    /// In a tile's integers.
+    pub amplitudes: Vec<i16>,
+    /// Their sum, which is the largest level.
+    pub top: i16,
     pub phases: [Phase; PERIOD],
+    /// The search drops so many bits of values and levels. Coarse rates add up more errors, and larger ones.
+    pub search_shift: u32,
+    /// Those levels, for each choice of the amplitudes to negate.
+    pub searched_levels: Vec<Lanes>,
+    /// One for each of a period's bits.
+    pub steps: Vec<Step>,
 }
 
 /// How one of a period's values follows from the bits.
@@ -65,27 +77,52 @@ pub(super) struct Phase {
     /// Which of the period's bits is the newest in its window.
     pub place: usize,
     /// For each amplitude, its tap, with each bit spread over a word.
-    pub taps: Vec<[u32; MEMORY + 1]>,
-    /// For each window, its level in the search's integers, and half of that one's square.
-    pub levels: [[i16; 2]; WINDOWS],
+    pub taps: Vec<[i16; MEMORY + 1]>,
+}
+
+/// The values that have one window.
+pub(super) struct Step {
+    /// There are two at most.
+    pub groups: Vec<Group>,
+}
+
+/// Values whose costs are tabulated together.
+pub(super) struct Group {
+    pub phases: Range<usize>,
+    /// For each window, where its cost is in the table, in units of eight bytes, by which a CPU can scale an index.
+    pub entries: [u8; WINDOWS],
 }
 
 impl Rate {
     fn new((bits, periods, distortion, amplitudes, taps): Numbers) -> Self {
+        let amplitudes = Vec::from_iter(amplitudes.iter().map(|amplitude| (amplitude * DEVIATION).round() as i16));
         let place = |phase: usize| ((phase + 1) * bits).div_ceil(PERIOD) - 1;
-        let phases = std::array::from_fn(|phase| {
-            let taps = &taps[(0..phase).filter(|&before| place(before) == place(phase)).count()][..amplitudes.len()];
-            let is_odd = |window: usize, tap: u8| (window as u8 & tap).count_ones() % 2;
-            let spread = |&tap: &u8| std::array::from_fn(|bit| u32::from(tap >> bit & 1).wrapping_neg());
-            let levels = std::array::from_fn(|window| {
-                let terms =
-                    taps.iter().zip(amplitudes).map(|(&tap, &size)| [size, -size][is_odd(window, tap) as usize]);
-                let level = (terms.sum::<f32>() * DEVIATION).round() as i16;
-                [level, level * level / 2]
+        let first_at = |own: usize| (0..PERIOD).take_while(|&phase| place(phase) < own).count();
+        let taps = |phase: usize| &taps[phase - first_at(place(phase))][..amplitudes.len()];
+        let spread = |&tap: &u8| std::array::from_fn(|bit| -i16::from(tap >> bit & 1));
+        let phases = std::array::from_fn(|at| Phase { place: place(at), taps: taps(at).iter().map(spread).collect() });
+
+        let search_shift = if bits < 4 { 2 } else { 1 };
+        let level = |negated: usize| {
+            let terms = amplitudes.iter().enumerate().map(|(nth, &size)| [size, -size][negated >> nth & 1]);
+            [(f32::from(terms.sum::<i16>()) / (1 << search_shift) as f32).round() as i16; LANES]
+        };
+        let group = |phases: Range<usize>| {
+            let entries = std::array::from_fn(|window| {
+                let odd = phases.clone().flat_map(taps).map(|tap| (window as u8 & tap).count_ones() as usize % 2);
+                (odd.rev().fold(0, |entry, odd| 2 * entry + odd) * size_of::<[u16; LANES]>() / 8) as u8
             });
-            Phase { place: place(phase), taps: taps.iter().map(spread).collect(), levels }
-        });
-        Self { bits, periods, distortion, amplitudes, phases }
+            Group { phases, entries }
+        };
+        let step = |own: usize| {
+            let (end, most) = (first_at(own + 1), (MEMORY / amplitudes.len()).max(1));
+            Step {
+                groups: (first_at(own)..end).step_by(most).map(|first| group(first..end.min(first + most))).collect(),
+            }
+        };
+        let (searched_levels, steps) = ((0..1 << amplitudes.len()).map(level).collect(), (0..bits).map(step).collect());
+        let top = amplitudes.iter().sum();
+        Self { bits, periods, distortion, amplitudes, top, phases, search_shift, searched_levels, steps }
     }
 
     /// The one whose blocks have this size.
@@ -105,6 +142,6 @@ impl Rate {
 
     /// No block whose scale is 1 is longer.
     pub fn length(&self) -> f32 {
-        self.amplitudes.iter().sum::<f32>() * ((PERIOD * self.periods) as f32).sqrt()
+        (f32::from(self.top) * ((PERIOD * self.periods) as f32).sqrt() + ROUNDING) / DEVIATION
     }
 }

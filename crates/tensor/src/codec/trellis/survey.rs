@@ -19,21 +19,19 @@ const COLUMN_SHARE: f64 = 0.1;
 const ENERGIES: std::ops::Range<f64> = 1e-28..1e28;
 /// A row with less of that one's energy has no part in the factors.
 const LEAST_ROW: f64 = 1e-12;
-/// What factors are taken to leave of a row's or a column's energy at least, since they are rounded.
-const LEAST_REST: f64 = 1.0 / 64.0;
+/// What factors are taken to leave of a row's or a column's energy at least, since they are rounded. A row whose rest
+/// is larger than was reckoned adds its noise to the other rows of its tile.
+const LEAST_REST: f64 = 1.0 / 12.0;
 
-/// The mean square of each row. `None` if a value is not finite.
-pub(super) fn row_energies(values: &[f32], width: usize) -> Option<Vec<f64>> {
-    let energy = |row: &[f32]| {
-        let quick = f64::from(dispatch!(level(), simd => dot(simd, row, row)));
-        let sum = match ENERGIES.contains(&quick) {
-            true => quick,
-            false if crate::chunk::peak(row) == 0.0 => 0.0,
-            false => row.iter().map(|&value| f64::from(value) * f64::from(value)).sum(),
-        };
-        sum.is_finite().then_some(sum / width as f64)
+/// The mean square of a row. `None` if a value is not finite.
+pub(super) fn energy(row: &[f32]) -> Option<f64> {
+    let quick = f64::from(dispatch!(level(), simd => dot(simd, row, row)));
+    let sum = match ENERGIES.contains(&quick) {
+        true => quick,
+        false if crate::chunk::peak(row) == 0.0 => 0.0,
+        false => row.iter().map(|&value| f64::from(value) * f64::from(value)).sum(),
     };
-    values.chunks(width).map(energy).collect()
+    sum.is_finite().then_some(sum / row.len() as f64)
 }
 
 /// Describes a matrix whose rows have these `energies`, and which may take `bytes` with its rest.
@@ -97,7 +95,7 @@ fn strongest(values: &[f32], units: &[f32], rank: usize, seed: u64) -> (Factors,
     }
     let (height, width) = (units.len(), values.len() / units.len());
     let rows = Rows::new(values, width, units.iter().copied());
-    let left = rows.strongest_left(rank, !seed);
+    let left = rows.strongest_left_from_half(rank, !seed);
     let right = rows.right_for(&left);
     let strength = |right: &[f32]| f64::from(dispatch!(level(), simd => dot(simd, right, right)));
     let mut order = Vec::from_iter(right.chunks(width).map(strength).zip(left.chunks(height).zip(right.chunks(width))));
