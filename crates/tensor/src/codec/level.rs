@@ -82,7 +82,7 @@ pub(crate) mod tests {
             let codecs = Codec::all().filter(|codec| codec.to_string().starts_with("trellis"));
             let all = codecs.map(|codec| codec.encode(&values, &Vec::from_iter(starts.clone()), 9));
             let facts = Vec::from_iter(all.map(|coded| (coded.hash(), coded.decode().hash(), coded.peak())));
-            assert_eq!(format!("{:.12}", Hash::of_value("golden", &facts)), "c23887910769", "with {level:?}");
+            assert_eq!(format!("{:.12}", Hash::of_value("golden", &facts)), "ac1ac26bff88", "with {level:?}");
         }
     }
 

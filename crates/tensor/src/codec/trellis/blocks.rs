@@ -1,12 +1,14 @@
 //! Values in blocks, each rotated at random and then written as a scale of one byte and a path through the trellis.
 //!
 //! Neighbouring blocks of one rate make up [tiles](super::tile). Values are dealt to a tile's blocks in turn, so a
-//! vector's lanes hold neighbours in memory. Its bytes are each block's scale, and then the planes' halves likewise.
+//! vector's lanes hold neighbours in memory. Each [`STRETCH`] of places begins one value later than the last, and ends with
+//! the values that it skipped, or a block would have only a few of a matrix's columns. A tile's bytes are each block's
+//! scale, and then the planes' halves likewise.
 
 use std::borrow::Cow;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{dispatch, f32x16, i32x16};
+use fearless_simd::{dispatch, f32x16, i16x32, i32x16};
 use serde::{Deserialize, Serialize};
 
 use super::path::{self, Costs, Levels, Planes};
@@ -22,8 +24,7 @@ use crate::scratch::Scratch;
 const ROUNDER: f32 = (3 << 22) as f32;
 /// The values are about 1. A block with less energy counts as zeros.
 const LEAST_ENERGY: f32 = 1e-30;
-/// Decoded values are scaled so many at a time.
-const SPAN: usize = 512;
+const STRETCH: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Blocks<'a> {
@@ -47,13 +48,6 @@ pub(super) struct Written<'a> {
     step: f32,
     scales: &'a [u8],
     code: &'a [u8],
-}
-
-/// One tile, rotated back.
-pub(super) struct Decoded<'a> {
-    pub integers: &'a [i16],
-    /// Each block's, over and over.
-    scales: &'a [f32; SPAN + LANES],
 }
 
 /// An encoder's working memory.
@@ -118,16 +112,36 @@ impl Blocks<'_> {
         })
     }
 
-    /// Gives `take` each tile, if they were encoded with `seed`.
-    pub fn decode(&self, seed: u64, mut take: impl FnMut(&Decoded)) {
-        let (mut tile, Aligned(scales)) = (Scratch::<Tile>::new(1), &mut Aligned([0.0; SPAN + LANES]));
-        let (Aligned(planes), mut first_block) = (&mut Aligned([[[0; LANES]; MAX_BITS]; 2]), 0);
+    /// Gives `take` their values, a few at a time, if they were encoded with `seed`. It should be inlined.
+    pub fn decode(&self, seed: u64, mut take: impl FnMut(&[f32])) {
+        let (mut tile, mut first_block) = (Scratch::<Tile>::new(1), 0);
+        let Aligned(planes) = &mut Aligned([[[0; LANES]; MAX_BITS]; 2]);
+        let Aligned(values) = &mut Aligned([0.0; (STRETCH + 1) * LANES]);
         for written in self.tiles() {
-            written.decode(draw(seed, first_block), planes, &mut tile[0], scales);
-            take(&Decoded { integers: &tile[0].as_flattened()[..written.value_count()], scales });
-            first_block += written.scales.len() as u64;
+            let (tile, count, mut scales) = (&mut tile[0], written.scales.len(), [0.0; LANES]);
+            written.rotate_back(draw(seed, first_block), planes, tile);
+            dispatch!(level(), simd => {
+                scales.iter_mut().zip(written.scales()).for_each(|(own, scale)| *own = scale / (DEVIATION * GAIN));
+                let scales = load(simd, &scales);
+                for (nth, stretch) in tile.as_chunks::<STRETCH>().0.iter().enumerate() {
+                    for at in 0..=STRETCH {
+                        let (low, high) = i16x32::from_slice(simd, &stretch[(at + STRETCH - 1) % STRETCH]).widen();
+                        let own = values[at * count..][..LANES].split_at_mut(16);
+                        (low.to_float::<f32x16<_>>() * scales[0]).store_slice(own.0);
+                        (high.to_float::<f32x16<_>>() * scales[1]).store_slice(own.1);
+                    }
+                    take(&values[count - skipped(nth, count)..][..STRETCH * count]);
+                }
+            });
+            first_block += count as u64;
         }
     }
+}
+
+/// How many values stretch `nth` of so many blocks skips.
+#[inline(always)]
+fn skipped(nth: usize, count: usize) -> usize {
+    if nth < count { nth } else { nth % count }
 }
 
 impl Written<'_> {
@@ -143,7 +157,7 @@ impl Written<'_> {
         self.step * steps(self.scales.iter().copied().fold(0, u8::max))
     }
 
-    fn decode(&self, seed: u64, planes: &mut Planes, tile: &mut Tile, scales: &mut [f32; SPAN + LANES]) {
+    fn rotate_back(&self, seed: u64, planes: &mut Planes, tile: &mut Tile) {
         let (count, mut code) = (self.scales.len(), self.code);
         dispatch!(level(), simd => {
             for (half, size) in halves(self.rate) {
@@ -160,40 +174,7 @@ impl Written<'_> {
                 let levels = Levels::new(lanes, self.rate, planes);
                 tile::rotate_back(lanes, &signs, #[inline(always)] |row| levels.row(row), tile);
             }
-            if count < LANES {
-                for place in 1..BLOCK_LEN {
-                    let own = tile[place];
-                    tile.as_flattened_mut()[place * count..][..LANES].copy_from_slice(&own);
-                }
-            }
-            scales.iter_mut().zip(self.scales()).for_each(|(own, scale)| *own = scale / (DEVIATION * GAIN));
         });
-        let mut done = count;
-        while done < scales.len() {
-            scales.copy_within(..done.min(SPAN + LANES - done), done);
-            done *= 2;
-        }
-    }
-}
-
-impl Decoded<'_> {
-    /// Adds its values from `first` on, each times `unit` and one of the `units`.
-    #[inline(always)]
-    pub fn add(&self, first: usize, total: &mut [f32], unit: f32, units: &[f32]) {
-        for (at, total) in (0..).step_by(SPAN).zip(total.chunks_mut(SPAN)) {
-            let (len, count) = (total.len(), self.integers.len() / BLOCK_LEN);
-            let (integers, units) = (&self.integers[first + at..][..len], &units[at..][..len]);
-            let scales =
-                &self.scales[if count == LANES { (first + at) % LANES } else { (first + at) % count }..][..len];
-            add_scaled(total, integers, scales, unit, units);
-        }
-    }
-}
-
-#[inline(always)]
-fn add_scaled(total: &mut [f32], integers: &[i16], scales: &[f32], unit: f32, units: &[f32]) {
-    for (((total, &integer), scale), own) in total.iter_mut().zip(integers).zip(scales).zip(units) {
-        *total += f32::from(integer) * scale * (own * unit);
     }
 }
 
@@ -248,9 +229,20 @@ impl Room {
 /// Deals the values to `count` blocks in a tile's integers, and gives the root mean square of each block.
 #[inline(always)]
 fn round<S: Simd>(simd: S, values: &[f32], count: usize, seed: u64, tile: &mut Tile) -> [f32; LANES] {
+    let Aligned(ends) = &mut Aligned([[0.0; 2 * LANES]; BLOCK_LEN / STRETCH]);
+    let mut places = [values; BLOCK_LEN];
+    for (nth, (end, places)) in ends.iter_mut().zip(places.as_chunks_mut::<STRETCH>().0).enumerate() {
+        let (stretch, skipped) = (&values[nth * STRETCH * count..], skipped(nth, count));
+        for (at, place) in places.iter_mut().enumerate() {
+            *place = &stretch[at * count + skipped..];
+        }
+        end[..LANES].copy_from_slice(&places[STRETCH - 1][..LANES]);
+        end[count - skipped..][..LANES].copy_from_slice(&stretch[..LANES]);
+        places[STRETCH - 1] = end;
+    }
     let mut energies = [f32x16::splat(simd, 0.0); 2];
-    for at in 0..BLOCK_LEN {
-        for (energy, value) in energies.iter_mut().zip(load(simd, &values[at * count..])) {
+    for place in &places {
+        for (energy, value) in energies.iter_mut().zip(load(simd, place)) {
             *energy += value * value;
         }
     }
@@ -259,8 +251,8 @@ fn round<S: Simd>(simd: S, values: &[f32], count: usize, seed: u64, tile: &mut T
     let factors = load(simd, &deviations.map(|deviation| if deviation > 0.0 { DEVIATION / deviation } else { 0.0 }));
     // With this the rounding has no bias, and takes off the half that the rotation expects.
     let dither = -f32::from(draw(seed, 0) as u16) / 65536.0;
-    for (at, integers) in tile.iter_mut().enumerate() {
-        let [low, high] = load(simd, &values[at * count..]);
+    for (integers, place) in tile.iter_mut().zip(&places) {
+        let [low, high] = load(simd, place);
         let low: i32x16<S> = (low * factors[0] + dither + ROUNDER).bitcast();
         let high: i32x16<S> = (high * factors[1] + dither + ROUNDER).bitcast();
         low.narrow(high).store_slice(integers);

@@ -158,11 +158,14 @@ impl Matrix<'_> {
 }
 
 fn add_layer(blocks: &Blocks, seed: u64, sign: f32, mut values: &mut [f32]) {
-    static ONES: [f32; TILE_LEN] = [1.0; TILE_LEN];
-    blocks.decode(seed, |tile| {
-        let own = values.split_off_mut(..tile.integers.len().min(values.len())).unwrap_or_default();
-        dispatch!(level(), _simd => tile.add(0, own, sign, &ONES));
-    });
+    blocks.decode(
+        seed,
+        #[inline(always)]
+        |decoded| {
+            let own = values.split_off_mut(..decoded.len().min(values.len())).unwrap_or_default();
+            own.iter_mut().zip(decoded).for_each(|(value, decoded)| *value += sign * decoded);
+        },
+    );
 }
 
 impl Factors {

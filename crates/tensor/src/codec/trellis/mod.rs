@@ -151,6 +151,13 @@ fn add_factors(matrices: &[Matrix], seed: u64, sign: f32, mut values: &mut [f32]
     }
 }
 
+#[inline(always)]
+fn add_in_units(total: &mut [f32], values: &[f32], row_unit: f32, column_units: &[f32]) {
+    for ((total, value), unit) in total.iter_mut().zip(values).zip(column_units) {
+        *total += value * (unit * row_unit);
+    }
+}
+
 impl<'a> Trellis<'a> {
     /// Reads any bytes, of which the format has `size`. `None` if they are not those of `value_count` finite values.
     pub fn read(bytes: &'a [u8], size: usize, value_count: usize) -> Option<Self> {
@@ -169,11 +176,16 @@ impl<'a> Trellis<'a> {
     pub fn add_to(&self, total: &mut [f32]) {
         let (columns, mut cursor) = (self.column_units(), self.order.cursor());
         self.zeros.spare(total, |total| {
-            self.body.rest.decode(self.seed, |tile| {
-                dispatch!(level(), _simd => for (at, piece) in cursor.take(tile.integers.len()) {
-                    tile.add(at, &mut total[piece.in_chunk()], piece.unit, &columns[piece.matrix()][piece.in_row()]);
-                });
-            });
+            self.body.rest.decode(
+                self.seed,
+                #[inline(always)]
+                |values| {
+                    for (at, piece) in cursor.take(values.len()) {
+                        let units = &columns[piece.matrix()][piece.in_row()];
+                        add_in_units(&mut total[piece.in_chunk()], &values[at..], piece.unit, units);
+                    }
+                },
+            );
             add_factors(&self.body.matrices, self.seed, 1.0, total);
         });
     }
