@@ -48,7 +48,7 @@ impl Rates {
                 (Self::of(format.of_blocks()).encode_ns + 2.0, decode_ns, decode_ns)
             }
             // The search takes a step for each bit, but finer rates have less else to do.
-            Format::Trellis(size) => ((3.0 + 5.0 * size.bits()).min(9.5), 1.2, 1.2 + 0.15 * size.bits()),
+            Format::Trellis(size) => ((1.7 + 2.4 * size.bits()).min(5.2), 0.5, 0.48 + 0.07 * size.bits()),
         };
         let [encoding, adding] = match format {
             Format::Factored(_) | Format::Trellis(_) => [REAL_ENCODING, REAL_ADDING],
