@@ -5,9 +5,6 @@ use std::time::Duration;
 
 use swarmstep_protocol::Event;
 
-/// What the lab's real peers have had at full size: three of them share eight.
-const CORES: f64 = 8.0 / 3.0;
-
 /// A node works through the jobs of each kind in order.
 #[derive(Clone, Copy)]
 pub enum Kind {
@@ -22,6 +19,7 @@ struct Job {
 }
 
 pub struct Cores {
+    count: f64,
     /// The most that one job can use.
     threads: f64,
     queues: [VecDeque<Job>; 3],
@@ -32,8 +30,8 @@ pub struct Cores {
 }
 
 impl Cores {
-    pub fn new(threads: usize) -> Self {
-        Self { threads: threads as f64, queues: Default::default(), at: Duration::ZERO, done: VecDeque::new() }
+    pub fn new(count: f64, threads: usize) -> Self {
+        Self { count, threads: threads as f64, queues: Default::default(), at: Duration::ZERO, done: VecDeque::new() }
     }
 
     pub fn begin(&mut self, now: Duration, kind: Kind, work: Duration, results: Vec<Event>) {
@@ -43,7 +41,7 @@ impl Cores {
 
     /// The network's thread goes first, so its `work` holds up jobs that would fill the cores.
     pub fn yield_to_network(&mut self, now: Duration, work: Duration) {
-        if self.running() * self.threads >= CORES {
+        if self.running() * self.threads >= self.count {
             self.advance(now);
             let each_s = work.as_secs_f64() / self.running();
             self.queues.iter_mut().filter_map(VecDeque::front_mut).for_each(|job| job.left_core_s += each_s);
@@ -69,7 +67,7 @@ impl Cores {
     }
 
     fn cores_each(&self) -> f64 {
-        self.threads.min(CORES / self.running())
+        self.threads.min(self.count / self.running())
     }
 
     /// When a job next ends, and in which queue.
@@ -100,9 +98,9 @@ mod tests {
 
     use super::*;
 
-    /// The order in which jobs end that all begin at once, and when, in units in which all cores do a core-second.
+    /// The order in which jobs end that all begin at once, and when, on three cores.
     fn ends(threads: usize, jobs: &[(Kind, u64)], network_s: u64) -> Vec<(u64, f64)> {
-        let mut cores = Cores::new(threads);
+        let mut cores = Cores::new(3.0, threads);
         for (job, &(kind, work_s)) in (0..).map(JobId).zip(jobs) {
             cores.begin(Duration::ZERO, kind, Duration::from_secs(work_s), vec![Event::Finished { job, output: None }]);
         }
@@ -110,20 +108,20 @@ mod tests {
         let next = || {
             let at = cores.next_at();
             let Event::Finished { job, .. } = cores.finish(at)? else { unreachable!() };
-            Some((job.0, (at.as_secs_f64() * CORES * 1e3).round() / 1e3))
+            Some((job.0, (at.as_secs_f64() * 1e3).round() / 1e3))
         };
         std::iter::from_fn(next).collect()
     }
 
     #[test]
     fn jobs_of_one_kind_take_turns_and_other_kinds_and_the_network_slow_them() {
-        assert_eq!(ends(4, &[(Kind::Summing, 3), (Kind::Summing, 1)], 0), [(0, 3.0), (1, 4.0)]);
-        assert_eq!(ends(4, &[(Kind::Summing, 3), (Kind::Encoding, 1)], 0), [(1, 2.0), (0, 4.0)]);
-        assert_eq!(ends(4, &[(Kind::Summing, 3)], 2), [(0, 5.0)]);
+        assert_eq!(ends(4, &[(Kind::Summing, 9), (Kind::Summing, 3)], 0), [(0, 3.0), (1, 4.0)]);
+        assert_eq!(ends(4, &[(Kind::Summing, 9), (Kind::Encoding, 3)], 0), [(1, 2.0), (0, 4.0)]);
+        assert_eq!(ends(4, &[(Kind::Summing, 9)], 6), [(0, 5.0)]);
     }
 
     #[test]
     fn a_job_on_one_thread_leaves_cores_free() {
-        assert_eq!(ends(1, &[(Kind::Summing, 3), (Kind::Stepping, 3)], 2), [(0, 8.0), (1, 8.0)]);
+        assert_eq!(ends(1, &[(Kind::Summing, 3), (Kind::Stepping, 3)], 2), [(0, 3.0), (1, 3.0)]);
     }
 }

@@ -58,6 +58,11 @@ impl Rates {
     }
 }
 
+/// As many as the real peers had to which such a run's costs were fitted. Where owners step, three shared eight.
+pub fn cores(charter: &Charter) -> f64 {
+    if charter.model.steps_at_owners() { 8.0 / 3.0 } else { 4.0 }
+}
+
 /// Encoding a pile.
 pub fn gather(charter: &Charter, named: Option<Format>) -> Duration {
     Duration::from_secs_f64(encoding_s(charter.upload_format(named), charter.model.parameters() as usize))

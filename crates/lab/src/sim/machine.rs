@@ -11,6 +11,7 @@ use swarmstep_protocol::{Charter, FakeSigner, Payload, Peer, PeerId, PeerKey, St
 
 use super::attack::Attacker;
 use super::cores::Cores;
+use super::costs;
 use super::disk::Disk;
 use super::meter::Meter;
 use super::passes::{Badge, Badges, Pass};
@@ -112,7 +113,7 @@ impl Machine {
         };
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);
         let processor = Processor::new(now, self.enrolled.core_share);
-        let cores = Cores::new(threads_for(&invitation.charter.model));
+        let cores = Cores::new(costs::cores(&invitation.charter), threads_for(&invitation.charter.model));
         self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer, processor, cores));
         id
     }
