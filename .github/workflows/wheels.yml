@@ -57,6 +57,13 @@ jobs:
         run: |
           python -m pip install dist/*.whl safetensors
           python .ci/smoke.py
+      - name: Install it as a volunteer would, and run the README's job
+        # PyTorch no longer has wheels for Intel's Macs.
+        if: matrix.system != 'macos-x86_64'
+        run: |
+          python -m pip install uv
+          UV_TOOL_BIN_DIR=tools uv tool install --torch-backend auto "$(echo dist/*.whl)[train]"
+          python .ci/readme_job.py tools/swarmstep
       - name: Test the step's bits, the disk and the network on this system
         run: cargo test --locked -p swarmstep-tensor -p swarmstep-node
       - uses: actions/upload-artifact@v4

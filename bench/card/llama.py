@@ -25,7 +25,7 @@ from torch import Tensor
 from ..swarm import free_address
 
 COMMAND = [sys.executable, "-m", "swarmstep"]
-WARM_UP, TIMED_S = 3, 15
+WARM_UP, TIMED_S = 3, 20
 
 
 class Size(NamedTuple):
@@ -50,7 +50,7 @@ class Size(NamedTuple):
 
 
 FULL = Size("cuda", 32000, 2048, 1024, 26, 150_000_000, (1, 2, 4, 8, 16))
-SMALL = Size("cpu", 8192, 256, 512, 6, 5_000_000, (1, 2, 4))
+SMALL = Size("cpu", 8192, 256, 512, 6, 5_000_000, (4, 8))
 
 
 def call(*words: str) -> None:
@@ -130,7 +130,7 @@ def swarm(args: argparse.Namespace, options_of_train: list[str]) -> None:
     os.chdir("swarm")
     address, names = free_address(), [f"v{it}" for it in range(args.volunteers)]
     Path("run.toml").write_text(
-        f'name = "card"\ntarget_samples = {args.target}\noptimizer = {{ kind = "muon" }}\n'
+        f'name = "card"\ntarget_samples = {args.target}\noptimizer = {{ kind = "{args.optimizer}" }}\n'
         + (f"local_steps = {args.local_steps}\n" if args.local_steps else "")
         + 'schedule = { warmup_epochs = 10 }\n[job]\nconfig = "../config"\nshards = "../shards"\n'
     )
@@ -183,6 +183,7 @@ def main() -> None:
     parser.add_argument("--small", action="store_true", help="a 28M model on the processor")
     parser.add_argument("--how", choices=["compiled", "eager"], default="compiled", help="of the plain loop")
     parser.add_argument("--cores", type=int, nargs="+", help="keep the volunteers to these, on Linux")
+    parser.add_argument("--optimizer", choices=["muon", "adamw"], default="muon")
     parser.add_argument("--local-steps", type=int)
     parser.add_argument("--volunteers", type=int, default=1)
     parser.add_argument("--target", type=int, default=2048, help="rows in an epoch")

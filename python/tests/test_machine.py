@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 import torch
-from swarmstep.jobs import machine, models
+from swarmstep.jobs import machine, models, unseen_cards
 
 
 def with_cards(monkeypatch, **memory):
@@ -28,14 +28,29 @@ def test_the_largest_card_that_pytorch_can_use_is_taken(monkeypatch, capsys, usa
     assert ("cuda:1 (no kernel image)" in capsys.readouterr().err) == (chosen != "cuda:1")
 
 
-def test_a_build_for_the_processor_says_why_it_leaves_the_card_idle(monkeypatch, capsys):
+@pytest.mark.parametrize(
+    ("build", "program", "pci", "words"),
+    [
+        (None, None, "0x030000 0x8086", None),
+        (None, None, "0x020000 0x10de", None),
+        (None, "nvidia-smi", "", "is built for the processor only"),
+        ("13.0", "nvidia-smi", "0x030000 0x10de", "Update NVIDIA's driver"),
+        ("13.0", None, "0x030200 0x10de", "Install NVIDIA's driver"),
+        ("13.0", None, "0x030000 0x1002", "is built for NVIDIA's cards"),
+    ],
+)
+def test_a_card_that_pytorch_does_not_see_is_explained(tmp_path, monkeypatch, capsys, build, program, pci, words):
     with_cards(monkeypatch)
-    monkeypatch.setattr(machine.os, "environ", {})
-    monkeypatch.setattr(torch.version, "cuda", None)
-    for program, says_so in (None, False), ("nvidia-smi", True):
-        monkeypatch.setattr(machine.shutil, "which", lambda name, program=program: name == program)
-        assert machine.find_device(None).type == "cpu"
-        assert ("built for the processor only" in capsys.readouterr().err) == says_so
+    (tmp_path / "slot").mkdir()
+    for name, text in zip(["class", "vendor"], pci.split(), strict=False):
+        (tmp_path / "slot" / name).write_text(f"{text}\n")
+    monkeypatch.setattr(unseen_cards, "_PCI_DEVICES", tmp_path)
+    monkeypatch.setattr("os.environ", {})
+    monkeypatch.setattr("shutil.which", lambda name: name == program)
+    monkeypatch.setattr(torch.version, "cuda", build)
+    assert machine.find_device(None).type == "cpu"
+    said = capsys.readouterr().err
+    assert words in said if words else not said
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,8 @@ def require(*packages: str) -> None:
     if missing := [name for name in packages if find_spec(name) is None]:
         raise JobError(
             f"this needs {' and '.join(missing)}: install swarmstep with its extra, as in `pip install '.[train]'` in "
-            "swarmstep's folder, or `pipx install --force 'FILE.whl[train]'`"
+            "swarmstep's folder, or "
+            '`uv tool install --torch-backend auto "FILE.whl[train]"`'
         )
 
 

@@ -1,9 +1,7 @@
 """Finds the device to train on, and a batch size that fits it."""
 
 import gc
-import os
 import re
-import shutil
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -15,6 +13,7 @@ import torch
 from torch import nn
 
 from ..errors import JobError
+from . import unseen_cards
 from .allocations import Allocations
 from .terminal import first_line, say, size
 
@@ -30,9 +29,6 @@ _FORWARD_PASSES_PER_BATCH = 3
 """A backward pass has the arithmetic of two."""
 _FEWEST_BATCHES_PER_EPOCH = 8
 _WITH_OWN_MEMORY = ("cuda", "xpu")
-_DRIVERS_PROGRAMS = ("nvidia-smi", "amd-smi", "rocm-smi", "xpu-smi")
-_HIDE_CARDS = ("CUDA_VISIBLE_DEVICES", "HIP_VISIBLE_DEVICES", "ROCR_VISIBLE_DEVICES")
-_OTHER_BUILD = "https://pytorch.org/get-started/locally has a build for each kind of card"
 _OWN_CGROUPS, _CGROUPS = Path("/proc/self/cgroup"), Path("/sys/fs/cgroup")
 _OUT_OF_MEMORY = re.compile("out of memory|allocate memory|not enough memory|ALLOC_FAILED|OUT_OF_DEVICE_MEMORY")
 _INSTEAD = "You can still help without training, with `swarmstep join`"
@@ -52,9 +48,9 @@ def find_device(named: str | None) -> torch.device:
     for card in cards:
         if not (problem := _problem_with(card)):
             return torch.device(card)
-        say(f"Note: PyTorch cannot use the graphics card {card} ({problem}). {_OTHER_BUILD}.")
-    if not cards and (reason := _why_no_card_is_seen()):
-        say(f"Note: this machine seems to have a graphics card, but {reason}.")
+        say(f"Note: PyTorch cannot use the graphics card {card} ({problem}). {unseen_cards.OTHER_BUILD}.")
+    if not cards and (reason := unseen_cards.explanation()):
+        say(f"Note: {reason}.")
     return torch.device("cpu")
 
 
@@ -76,15 +72,6 @@ def _problem_with(device: str) -> str | None:
     except (AssertionError, ImportError, RuntimeError) as error:
         return first_line(error)
     return None
-
-
-def _why_no_card_is_seen() -> str | None:
-    """Each maker's driver comes with a program that shows its cards."""
-    if any(name in os.environ for name in _HIDE_CARDS) or not any(map(shutil.which, _DRIVERS_PROGRAMS)):
-        return None
-    if torch.version.cuda or torch.version.hip or torch.version.xpu:
-        return f"PyTorch {torch.__version__} does not find it. Update its driver. {_OTHER_BUILD}"
-    return f"PyTorch {torch.__version__} is built for the processor only, as pip's is on Windows. {_OTHER_BUILD}"
 
 
 def has_own_memory(device: torch.device) -> bool:
