@@ -5,6 +5,7 @@ import socket
 import subprocess
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -46,11 +47,14 @@ def smoke(folder: Path) -> None:
     (folder / "run.toml").write_text(RECIPE)
     address, first_peer = free_address(), folder / "run" / "first-peer"
     subprocess.run(command("init", folder / "run.toml", "--dir", folder / "run", "--peer", address), check=True)
-    subprocess.run(command("claim", "--dir", first_peer), check=True)  # Not every file system shows that it is no copy.
     helper = subprocess.Popen(command("join", "--dir", first_peer, "--listen", address))
     held: dict[str, dict[int, bytes]] = {"ada": {}, "bob": {}}
     done = threading.Event()
     try:
+        # Not every file system shows that the folder is no copy. On Windows a claim needs a running peer.
+        while subprocess.call(command("claim", "--dir", first_peer)):
+            assert helper.poll() is None, "the first peer has ended"
+            time.sleep(1)
         with ThreadPoolExecutor() as pool:
             trainers = [pool.submit(train, folder, name, held, done) for name in held]
             if not done.wait(PATIENCE_S):

@@ -50,7 +50,7 @@ class Size(NamedTuple):
 
 
 FULL = Size("cuda", 32000, 2048, 1024, 26, 150_000_000, (1, 2, 4, 8, 16))
-SMALL = Size("cpu", 8192, 256, 512, 6, 5_000_000, (4, 8))
+SMALL = Size("cpu", 8192, 256, 512, 6, 5_000_000, (2, 4, 8))
 
 
 def call(*words: str) -> None:
