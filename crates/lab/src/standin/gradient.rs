@@ -64,6 +64,6 @@ impl GradientSum {
         // It grows as a sum of independent gradients would.
         let count: u64 = self.samples.iter().map(|range| range.end - range.start).sum();
         let bound = PADDING_BOUND * (count as f32).sqrt();
-        move |index| stand_in.chunk_values(index, &network, padding, bound)
+        move |index| stand_in.chunk_values(index, &network, |first, rest| padding.fill_quickly(first, bound, rest))
     }
 }

@@ -39,6 +39,22 @@ impl Noise {
         );
     }
 
+    /// Writes other values of the same kind, in 32-bit arithmetic, which takes a fraction of the time without AVX-512.
+    pub(super) fn fill_quickly(self, first: u64, bound: f32, values: &mut [f32]) {
+        let (key, scale) = (self.bits(first >> u32::BITS), bound / -(i32::MIN as f32));
+        with_widest_vectors(
+            #[inline(always)]
+            move || {
+                let mut place = (first as u32).wrapping_mul(0x9e37_79b9).wrapping_add(key as u32);
+                for value in values {
+                    let bits = (place ^ place >> 16).wrapping_mul(0x85eb_ca6b) ^ (key >> u32::BITS) as u32;
+                    let bits = (bits ^ bits >> 13).wrapping_mul(0xc2b2_ae35);
+                    (*value, place) = ((bits ^ bits >> 16) as i32 as f32 * scale, place.wrapping_add(0x9e37_79b9));
+                }
+            },
+        );
+    }
+
     /// Reads the sequence from its start, as whole numbers: each call gives one below its argument.
     pub(super) fn dice(self) -> impl FnMut(usize) -> usize {
         let mut position = 0;

@@ -48,7 +48,7 @@ fn the_held_out_loss_falls_by_half_in_twenty_steps() {
 #[test]
 fn every_machine_trains_to_the_same_pinned_state() {
     let state = train(&StandIn::new(7, 0.1, PaddingOptimizer::AdamW), 5, 32);
-    assert_eq!(Chunk::root(&state).to_string(), "b6e7bd56b0050cb9cb0d48bbb64aa11942a656dbdebf63a21ee9473a793b591b");
+    assert_eq!(Chunk::root(&state).to_string(), "55ac1144c66c06762c926d61c74c1f44b505c3e9bf729c715c6e5b88ae02e1fd");
 }
 
 #[test]
