@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use swarmstep_node::threads_for;
 use swarmstep_protocol::{Charter, Samples, Staleness};
 use swarmstep_tensor::{Codec, Inner, Model, Optimizer, Shard, Stage, Tensor};
 
@@ -16,6 +17,8 @@ const FIBRE_DOWN_BYTES_PER_S: f64 = 500.0 * MBIT;
 /// Everyone gets the update from the two fifths who can be dialled. These are their uplinks, for each peer online.
 const SERVING_BYTES_PER_S: f64 = (0.1 * 300.0 + 0.22 * 35.0 + 0.08 * 10.0) * MBIT;
 const STEP_VALUES_PER_S: f64 = 250e6;
+/// What a machine's trainer and its network leave for arithmetic.
+const FREE_CORES: f64 = 2.5;
 /// Check-ins, receipts and votes, whatever the model's size.
 const MESSAGES: Duration = Duration::from_secs(2);
 /// An owner's sixth of a group's 32 contributions, and the sums that come of them.
@@ -142,6 +145,14 @@ impl Estimate {
     pub fn daily_writes(&self, state_every: u64) -> u64 {
         ((self.update_bytes + self.state_bytes / state_every) as f64 * DAY.div_duration_f64(self.epoch)) as u64
     }
+}
+
+/// How long a contribution's encoding and an owner's sums hold up an epoch. An [`Estimate`] leaves that out, since
+/// coarser uploads can make up for it, and traffic and wear must not be underrated.
+pub(crate) fn arithmetic(model: &Model, codec: Codec) -> Duration {
+    let costs = codec.format(Stage::Contribution).costs();
+    let value_ns = costs.encode_ns + OWNED_CONTRIBUTIONS as f64 * costs.add_ns;
+    Duration::from_secs_f64(model.parameters() as f64 * value_ns / 1e9 / FREE_CORES.min(threads_for(model) as f64))
 }
 
 /// About the most that a peer holds beside its trainer's own memory, as an owner in a full group. If the run steps at its

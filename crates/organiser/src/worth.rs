@@ -6,9 +6,11 @@ use swarmstep_protocol::{Samples, Staleness};
 use swarmstep_tensor::{Codec, Format, Model, Size};
 
 use crate::choice::{MAX_CHECKPOINT_EVERY, spares_disks};
+use crate::estimate::arithmetic;
 use crate::{Estimate, Volunteers, codec_for};
 
-/// Muon's codecs, from the exact to the coarsest. Each has the share of its epochs with which one process reached the
+/// Muon's codecs, from the exact to the coarsest. `factored` is none, since `trellis` teaches more and costs less.
+/// Each has the share of its epochs with which one process reached the
 /// same loss in bench/gate, at staleness 0. docs/training.md has the trials.
 pub(crate) const MUON_CODECS: [(Codec, f64); 5] = [
     (Codec::F32, 1.0),
@@ -33,6 +35,8 @@ pub struct Way {
     pub worth: f64,
     /// On typical links, and with the volunteers' machines if their speed is known.
     pub estimate: Estimate,
+    /// That estimate's epoch, with the codec's arithmetic.
+    epoch: Duration,
 }
 
 impl Way {
@@ -40,13 +44,11 @@ impl Way {
     pub fn all(model: &Model, target: Samples, volunteers: &Volunteers) -> Vec<Self> {
         let codecs = MUON_CODECS.into_iter().filter(|_| model.steps_at_owners() && model.local_steps().is_none());
         let both = |(codec, fresh_worth): (Codec, f64)| {
+            let links = Estimate::of(model, codec);
+            let all = [links, links.with_epoch(links.epoch + arithmetic(model, codec))];
             [(Staleness::Zero, fresh_worth), (Staleness::One, fresh_worth * STALE_WORTH)].map(|(staleness, worth)| {
-                Self {
-                    codec,
-                    staleness,
-                    worth,
-                    estimate: volunteers.pace(Estimate::of(model, codec), target, staleness),
-                }
+                let [estimate, Estimate { epoch, .. }] = all.map(|it| volunteers.pace(it, target, staleness));
+                Self { codec, staleness, worth, estimate, epoch }
             })
         };
         codecs.flat_map(both).collect()
@@ -54,7 +56,7 @@ impl Way {
 
     /// How long it takes to learn what one process does in a step.
     pub fn time_a_step(&self) -> Duration {
-        self.estimate.epoch.div_f64(self.worth)
+        self.epoch.div_f64(self.worth)
     }
 
     /// Whether it keeps the mean volunteer within their monthly traffic, and spares the holders' disks.

@@ -1,7 +1,7 @@
 //! The codec that a run gets if it names none, and what its organiser is told to expect.
 
 use swarmstep_organiser::{
-    Estimate, MAX_DAILY_WRITES, Volunteers, checkpoint_interval, choose, codec_for, recommends_owners, with_owners,
+    Estimate, MAX_DAILY_WRITES, Volunteers, Way, checkpoint_interval, choose, codec_for, recommends_owners, with_owners,
 };
 use swarmstep_protocol::{Samples, Staleness};
 use swarmstep_tensor::{Codec, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
@@ -60,6 +60,17 @@ fn the_more_room_the_links_have_the_nearer_a_run_of_muon_is_to_one_process() {
     assert_eq!(all, ["trellis 1", "trellis-2.2 1", "trellis-3.2 1", "int8 1", "int8 0", "f32 0"]);
     assert_eq!(chosen(&with_owners(&model(1_000_000)), 60.0, None, (None, None)), "f32 0");
     assert_eq!(choose(&large, Samples(1000), &Volunteers::default(), (None, None)), (Codec::TRELLIS, Staleness::One));
+}
+
+#[test]
+fn an_epoch_that_the_links_or_the_processors_hold_up_counts_the_codecs_arithmetic() {
+    let (large, volunteers) = (with_owners(&model(400_000_000)), Volunteers::default());
+    let ways = Way::all(&large, Samples(1000), &volunteers);
+    let own = ways.iter().find(|way| way.codec == Codec::TRELLIS).unwrap();
+    let added = own.time_a_step().mul_f64(own.worth).saturating_sub(own.estimate.epoch);
+    assert!((2.0..5.0).contains(&added.as_secs_f64()), "{added:?}");
+    // By the links alone the finer codec would be quicker.
+    assert_eq!(chosen(&large, 24.0, None, (None, None)), "trellis 1");
 }
 
 #[test]

@@ -31,7 +31,7 @@ pub mod weights;
 pub use band::Band;
 pub use chunk::{Chunk, peak};
 pub use clip::{Clip, Sender, joint_length, shrinking, shrunk};
-pub use codec::{Among, Bits, Codec, Coded, CodedBuffer, Format, Rest, Size, Stage, UnknownCodec, WrongLength};
+pub use codec::{Among, Bits, Codec, Coded, CodedBuffer, Costs, Format, Rest, Size, Stage, UnknownCodec, WrongLength};
 pub use dtype::Dtype;
 pub use hash::Hash;
 pub use model::{Fixed, Model, ModelError, StepsBefore, Tensor};

@@ -1,13 +1,12 @@
 //! How many core-seconds a simulated machine's arithmetic takes.
 //!
-//! The rates are those of a benchmark on one core with AVX2. At 400M, real peers have paid several times that: their
-//! cores were hyperthreads of older processors, and their data came from memory. journal/cheaper-arithmetic.md has the
-//! figures. A real peer logs each job's time under `RUST_LOG=swarmstep_node=debug`.
+//! They are fitted to real peers at 400M, as [`Format::costs`] are. A real peer logs each job's time under
+//! `RUST_LOG=swarmstep_node=debug`.
 
 use std::time::Duration;
 
 use swarmstep_protocol::{Charter, Payload};
-use swarmstep_tensor::{Bits, Format, Shard, Stage};
+use swarmstep_tensor::{Format, Shard, Stage};
 
 /// Making, checking and hashing what a job gives. In `f32`, and where replicas run the optimizer, that sets its pace.
 const OUTPUT_BYTES_PER_S: f64 = 1e9;
@@ -17,46 +16,9 @@ const HASH_NS: f64 = 0.6;
 /// The network's thread takes this for each byte of a chunk, at either end.
 const CARRY_NS: u64 = 13;
 
-/// How many times the benchmark's figure real peers paid, where owners step and the codec has factors.
-const REAL_ENCODING: f64 = 1.7;
-const REAL_ADDING: f64 = 3.8;
+/// How many times a benchmark's figure real peers paid, where owners step.
 const REAL_MUON: f64 = 1.5;
 const REAL_STEPPING: f64 = 2.1;
-
-/// One core's nanoseconds for one value.
-struct Rates {
-    encode_ns: f64,
-    /// For each part of a sum whose parts share a rotation.
-    add_ns: f64,
-    decode_ns: f64,
-}
-
-impl Rates {
-    /// As the tensor crate's `codec_costs` and `epoch_costs` examples measure them, without 512-bit vectors.
-    fn of(format: Format) -> Self {
-        let (encode_ns, add_ns, decode_ns) = match format {
-            Format::F32 => (0.0, 1.0, 0.0),
-            Format::Bf16 => (1.5, 0.13, 0.26),
-            Format::Int8 => (1.5, 0.11, 0.28),
-            Format::Rot(Bits::One) => (2.0, 0.17, 1.2),
-            Format::Rot(Bits::Two) => (2.1, 0.24, 1.3),
-            Format::Rot(Bits::Three) => (2.4, 0.35, 1.4),
-            Format::Rot(Bits::Four) => (2.9, 0.52, 1.5),
-            Format::OneOf(_) => (2.0, 0.17, 0.8),
-            Format::Factored(_) => {
-                let decode_ns = if let Format::OneOf(_) = format.of_blocks() { 0.65 } else { 1.1 };
-                (Self::of(format.of_blocks()).encode_ns + 2.0, decode_ns, decode_ns)
-            }
-            // The search takes a step for each bit, but finer rates have less else to do.
-            Format::Trellis(size) => ((1.7 + 2.4 * size.bits()).min(5.2), 0.5, 0.48 + 0.07 * size.bits()),
-        };
-        let [encoding, adding] = match format {
-            Format::Factored(_) | Format::Trellis(_) => [REAL_ENCODING, REAL_ADDING],
-            _ => [1.0; 2],
-        };
-        Self { encode_ns: encode_ns * encoding, add_ns: add_ns * adding, decode_ns: decode_ns * adding }
-    }
-}
 
 /// As many as the real peers had to which such a run's costs were fitted. Where owners step, three shared eight.
 pub fn cores(charter: &Charter) -> f64 {
@@ -71,10 +33,10 @@ pub fn gather(charter: &Charter, named: Option<Format>) -> Duration {
 /// Summing each column's parts, and encoding the sums in `format`.
 pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Duration {
     let Some(first) = columns.iter().flatten().next() else { return Duration::ZERO };
-    let parts = Rates::of(first.format());
+    let parts = first.format().costs();
     // A part that has a rotation of its own is decoded by itself.
     let is_decoded = charter.upload_formats().next().is_some();
-    let add_ns = |part: &Payload| if is_decoded { Rates::of(part.format()).decode_ns } else { parts.add_ns };
+    let add_ns = |part: &Payload| if is_decoded { part.format().costs().decode_ns } else { parts.add_ns };
     let added_ns: f64 = columns.iter().flatten().map(|part| part.value_count() as f64 * add_ns(part)).sum();
     let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
     Duration::from_secs_f64((added_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
@@ -83,7 +45,7 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
 /// Decoding each of these parts by itself, for its length.
 pub fn measure<'a>(parts: impl Iterator<Item = &'a Payload>) -> Duration {
     Duration::from_secs_f64(
-        parts.map(|part| part.value_count() as f64 * Rates::of(part.format()).decode_ns).sum::<f64>() / 1e9,
+        parts.map(|part| part.value_count() as f64 * part.format().costs().decode_ns).sum::<f64>() / 1e9,
     )
 }
 
@@ -97,14 +59,14 @@ pub fn step(charter: &Charter) -> Duration {
     if charter.model.steps_at_owners() {
         return replay(charter, 1);
     }
-    let decode_s = charter.model.parameters() as f64 * Rates::of(charter.codec.format(Stage::Update)).decode_ns / 1e9;
+    let decode_s = charter.model.parameters() as f64 * charter.codec.format(Stage::Update).costs().decode_ns / 1e9;
     let state_bytes = Format::F32.bytes(charter.model.state_values() as usize);
     Duration::from_secs_f64(decode_s + state_bytes as f64 / OUTPUT_BYTES_PER_S)
 }
 
 /// So many steps of the owners, with the state hashed only after the last.
 pub fn replay(charter: &Charter, steps: usize) -> Duration {
-    let each_ns = Rates::of(charter.codec.format(Stage::Update)).decode_ns + SUBTRACT_NS;
+    let each_ns = charter.codec.format(Stage::Update).costs().decode_ns + SUBTRACT_NS;
     let value_ns = REAL_STEPPING * (steps as f64 * each_ns + HASH_NS);
     Duration::from_secs_f64(charter.model.parameters() as f64 * value_ns / 1e9)
 }
@@ -115,5 +77,5 @@ pub fn carry(chunk: &Payload) -> Duration {
 }
 
 fn encoding_s(format: Format, values: usize) -> f64 {
-    values as f64 * Rates::of(format).encode_ns / 1e9 + format.bytes(values) as f64 / OUTPUT_BYTES_PER_S
+    values as f64 * format.costs().encode_ns / 1e9 + format.bytes(values) as f64 / OUTPUT_BYTES_PER_S
 }

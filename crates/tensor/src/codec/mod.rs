@@ -9,6 +9,7 @@
 mod bf16;
 mod block;
 mod coded;
+mod costs;
 mod eden;
 mod factors;
 mod fitted;
@@ -30,6 +31,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::coded::{Coded, CodedBuffer, WrongLength};
+pub use self::costs::Costs;
 use self::fitted::Ladder;
 pub use self::format::{Among, Bits, Format, Rest, Size, Stage};
 use crate::Chunk;
