@@ -69,6 +69,8 @@ class Swarm:
             return self.groups.send(torch.cat([batch[name, layer] for batch in sums]), seed(name, layer))
 
         batches = self.contributors, torch.split(rows, size), torch.split(self.counted, size)
-        losses, sums = zip(*(self.pool.map(send, *batches) if THREADS > 1 else map(send, *batches)), strict=True)
+        # A lone batch stays on this thread, whose coder has all the cores.
+        apply = self.pool.map if THREADS > 1 and len(self.contributors) > 1 else map
+        losses, sums = zip(*apply(send, *batches), strict=True)
         means = {name: torch.cat([mean(name, at) for at in range(len(stack))]) for name, stack in weights.items()}
         return torch.stack(losses).sum() / self.counted.sum(), means
