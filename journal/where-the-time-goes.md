@@ -173,3 +173,8 @@ The mean epoch's phases: computing 6.1, uploading 11.7, gathering 9.7, drafting 
 - **The second epoch takes twice the others' time.** Uploads were not enough for over 20 s, and 26 owners were taken for gone just after the first seal, while every peer wrote its first journal. It was not traced.
 - **The simulator is still too kind:** with 200 online it has 16 to 17.5 s. With `core_share` it showed the false collapses, but it has no limit on a peer's cores for arithmetic beside the network.
 - The machines flatter nobody: four peers share eight cores with the tunnels, and the stand-in's made-up gradient counts as arithmetic.
+
+## The third questions
+
+`trellis` was then rewritten to take half the arithmetic, which one machine showed on a few peers. One machine cannot hold 128 at full size.
+**Do 128 real peers now reach 205 and 420 epochs an hour with it, over 40 epochs and with a tenth killed? Is the corrected simulator within 7%? And with 800, is the slow second epoch gone?**
