@@ -2,6 +2,7 @@
 
 mod amendments;
 mod big_model;
+mod caps;
 mod copies;
 mod crowd;
 mod first_answers;

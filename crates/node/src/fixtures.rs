@@ -33,6 +33,7 @@ pub(crate) fn seal(epoch: u64, lineage: &Lineage, change: impl FnOnce(&mut Body)
         uplink: Default::default(),
         checkpoints: Vec::new(),
         disk_failed: false,
+        is_capped: false,
         invitation: None,
         stranger: None,
         wakes: 0,

@@ -58,6 +58,8 @@ pub enum Feature {
     FailedReads,
     /// Pairs of peers cannot reach each other.
     BrokenPairs,
+    /// Some classes of peers have a monthly cap, and so sum and serve only where nobody else can.
+    Caps,
 }
 
 /// The share of the seeds that have each. What most runs have is the usual case.
@@ -87,6 +89,8 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::Attackers, 0.0),
     (Feature::HungDisks, 0.0),
     (Feature::BrokenPairs, 0.0),
+    // Ask for this after any change to who sums or serves. See journal/caps-and-hours.md.
+    (Feature::Caps, 0.0),
 ];
 
 /// No run can have both of a pair, so a case with the first goes without the second.

@@ -65,6 +65,9 @@ impl Case {
         let lag_ms = [0, 0, 2, 10, 40, 150].choose(&mut stream(seed, "lag")).expect("there are lags");
         options.notice_lag = Duration::from_millis(*lag_ms);
         options.one_state = features.contains(&Feature::OneState);
+        if let Some(rng) = &mut rng_of(Feature::Caps) {
+            scenario.classes.iter_mut().for_each(|class| class.capped = rng.random_bool(0.6));
+        }
         if let Some(rng) = &mut rng_of(Feature::OldVersion) {
             options.version = rng.random_range(OLDEST_VERSION..VERSION);
         }

@@ -177,6 +177,7 @@ impl Peer {
             // Nobody looks at a lab peer's status, and its link is the scenario's affair.
             keeps_status: false,
             slow_link_patience: None,
+            max_monthly_bytes: assignment.capped.then_some(u64::MAX / 2),
             datagrams: Some(match assignment.home_ip {
                 Some(_) => transport::udp(),
                 None => datagrams(router.clone()),

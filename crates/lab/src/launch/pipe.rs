@@ -30,6 +30,7 @@ pub(super) struct Assignment {
     pub index: usize,
     pub folder: PathBuf,
     pub batch: u32,
+    pub capped: bool,
     pub notes_usage: bool,
 }
 

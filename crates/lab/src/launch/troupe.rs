@@ -91,6 +91,7 @@ impl Troupe {
                 index: peer.index,
                 folder: folder.peer(&peer.name),
                 batch: peer.batch,
+                capped: peer.capped,
                 notes_usage: program.notes_usage,
             };
             let keeper = Keeper {

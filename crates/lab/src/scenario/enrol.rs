@@ -36,6 +36,8 @@ pub struct Enrolled {
     pub punchability: Punchability,
     /// See [`Class::core_share`](super::Class::core_share).
     pub core_share: Option<f64>,
+    /// See [`Class::capped`](super::Class::capped).
+    pub capped: bool,
     /// Whether it is started at the launch.
     pub online_at_start: bool,
     /// Whether the invitation names it.
@@ -70,6 +72,7 @@ impl Scenario {
                         luck: Hash::of_value("punch", &(self.seed, peers.len() as u64)).prefix(),
                     },
                     core_share: class.core_share,
+                    capped: class.capped,
                     online_at_start: number < class.count,
                     bootstrap: false,
                 });

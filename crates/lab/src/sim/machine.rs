@@ -99,6 +99,7 @@ impl Machine {
             passes: if self.badge.is_some() { Arc::new(Badges) } else { Arc::new(self.pass) },
             seed: self.rng.random(),
             trains: true,
+            is_capped: self.enrolled.capped,
             one_state: invitation.one_state,
             addresses: [&invitation.addresses[..], &self.disk.remembered].concat(),
             initial_state: Some(invitation.initial_state.clone()),

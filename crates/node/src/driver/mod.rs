@@ -164,6 +164,7 @@ impl Driver {
             passes: admission.clone(),
             seed: rand::random(),
             trains: trainer.is_some(),
+            is_capped: config.max_monthly_bytes.is_some(),
             one_state: one_state || charter.is_large(),
             addresses: bootstrap.iter().copied().chain(remembered).collect(),
             initial_state: initial_state.map(|state| state.into_iter().map(payload).collect()),

@@ -57,7 +57,8 @@ impl Tenure {
         let is_on_its_way =
             || !self.accounted.contains(&seat) && self.age(cx) < SILENCE + 2 * cx.head_of_line(listed.contact.id);
         let (info, may_own) = reported.unwrap_or_else(|| (listed, is_on_its_way()));
-        (may_own && info.contact == listed.contact).then_some((seat, info.uplink))
+        let uplink = if info.is_spared() { BytesPerSecond::LAST_RESORT } else { info.uplink };
+        (may_own && info.contact == listed.contact).then_some((seat, uplink))
     }
 
     /// One of the `able` to own every chunk, for a leader that has no candidate and whose own sums hang. It cannot be

@@ -276,7 +276,7 @@ impl Summers {
     fn of(charter: &Charter, plan: &Plan) -> Option<Self> {
         let ([group], [_, ..]) = (&plan.groups[..], &plan.servers[..]) else { return None };
         let uplink = |seat: Seat| Some(f64::from(plan.info(seat).uplink.0)).filter(|&it| it > 0.0);
-        let open = group.seats.iter().filter(|&&seat| plan.serves_group(seat));
+        let open = group.seats.iter().filter(|&&seat| plan.serves_group(seat) && !plan.info(seat).is_spared());
         let mut each = Vec::from_iter(open.map(|&seat| (seat, uplink(seat).unwrap_or(ASSUMED_UPLINK))));
         let usual = median(each.iter().map(|it| it.1))?.min(plan.median_uplink.0.into());
         each.retain(|it| it.1 >= usual / 2.0);

@@ -196,6 +196,9 @@ impl Reducer {
             self.eviction.bar_collapsed(cx, &candidates, &self.candidates);
         }
         candidates.retain(|&(seat, _)| self.eviction.failing_of(seat).is_none());
+        if candidates.iter().any(|&(_, uplink)| uplink != BytesPerSecond::LAST_RESORT) {
+            candidates.retain(|&(_, uplink)| uplink != BytesPerSecond::LAST_RESORT);
+        }
         if self.churn == Churn::FewOwners {
             self.keep_few(&mut candidates);
         }

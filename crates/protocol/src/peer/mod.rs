@@ -49,7 +49,7 @@ use crate::storage::Checkpoints;
 use crate::training::formats;
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
-use crate::types::ids::{Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
+use crate::types::ids::{BytesPerSecond, Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
 use crate::types::norm_memory::NormMemory;
 use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
@@ -372,9 +372,10 @@ impl Peer {
             || self.anchoring.is_out_of_order(cx);
         PeerInfo {
             contact: cx.me,
-            uplink: self.uplink.promised(cx),
+            uplink: if cx.is_spared { BytesPerSecond(0) } else { self.uplink.promised(cx) },
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
             disk_failed: disk_failed && cx.stranger.is_none(),
+            is_capped: cx.is_capped && cx.charter.speaks_3003(),
             invitation: cx.invitation,
             stranger: cx.stranger.map(|invitation| Stranger { invitation, has_defaulted: false }),
             wakes: cx.wakes,
@@ -413,6 +414,9 @@ impl Peer {
         if self.round.is_none() {
             self.follow_course();
         }
+        let has_relief = |round: &Round| round.plan.has_uncapped_server(round.plan.home_of(self.cx.me.id));
+        self.cx.is_spared =
+            self.cx.is_capped && self.cx.charter.speaks_3003() && self.round.as_ref().is_some_and(has_relief);
         self.pass_amendments_on();
         self.ask_for_job_texts();
         if self.life == Life::Running {

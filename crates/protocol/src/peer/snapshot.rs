@@ -47,6 +47,10 @@ pub struct Snapshot {
     pub download: Download,
     /// Where it can be dialled.
     pub address: Option<SocketAddr>,
+    /// Whether it has a monthly cap, and others sum and serve in its place.
+    pub is_spared: bool,
+    /// Whether it has company, and is the only one in its round that can be dialled.
+    pub is_sole_server: bool,
     /// Its measured uplink; zero until it has been measured.
     pub uplink: BytesPerSecond,
     /// How many of its own gradients it has refused in a row, and why the last.
@@ -172,6 +176,10 @@ impl Peer {
             round,
             download: self.exchange.download(self.cx.now),
             address: self.cx.me.address,
+            is_spared: self.cx.is_spared,
+            is_sole_server: self.round.as_ref().is_some_and(|round| {
+                round.plan.roster.0.len() > 1 && round.seat.is_some_and(|seat| round.plan.servers == [seat])
+            }),
             uplink: self.uplink.speed(),
             refusals: self.training.refusals(),
             batches_dropped: self.training.batches_dropped,

@@ -273,6 +273,7 @@ impl Round {
             tail: tail.map(Into::into),
             lag: lag.into(),
             encoding: encoding.into(),
+            is_capped: training.is_capped,
         })
     }
 

@@ -72,6 +72,10 @@ pub(crate) struct Context {
     pub shards: Arc<[Shard]>,
     /// See [`Start::one_state`].
     pub one_state: bool,
+    /// See [`Start::is_capped`].
+    pub is_capped: bool,
+    /// Whether it has a cap, and its group has a server that has none.
+    pub is_spared: bool,
     pub me: Contact,
     pub signer: Arc<dyn Signer>,
     pub passes: Arc<dyn Passes>,
@@ -116,6 +120,8 @@ impl Context {
             charter: start.charter.clone(),
             shards: start.charter.shards().into(),
             one_state: start.one_state,
+            is_capped: start.is_capped,
+            is_spared: false,
             me: Contact { id: start.id, address: None },
             signer: start.signer.clone(),
             passes: start.passes.clone(),

@@ -19,7 +19,16 @@ const HOMES: [Class; 3] = [(25, 300, 3.0), (55, 35, 3.0), (20, 10, 3.0)];
 
 fn means(&(_, up_mbit, rate): &Class) -> Means {
     let [delay, serving, lag, tail, encoding] = [200, 0, 1000, 2000, 500].map(|time| ms(time).into());
-    Means { speed: BytesPerSecond(up_mbit * 112_000), delay, serving, rate, lag, tail: Some(tail), encoding }
+    Means {
+        speed: BytesPerSecond(up_mbit * 112_000),
+        delay,
+        serving,
+        rate,
+        lag,
+        tail: Some(tail),
+        encoding,
+        is_capped: false,
+    }
 }
 
 /// A swarm that trains 400M parameters.
@@ -143,7 +152,7 @@ proptest! {
     fn no_claim_of_a_member_upsets_the_planner(speed in 1..=u32::MAX, rate in 0.0..=f32::MAX, times in any::<[u32; 5]>()) {
         let mut swarm = Swarm::new(4500, &HOMES);
         let [delay, serving, lag, tail, encoding] = times.map(|time| ms(time.into()).into());
-        swarm.all.push(Means { speed: BytesPerSecond(speed), delay, serving, rate, lag, tail: Some(tail), encoding });
+        swarm.all.push(Means { speed: BytesPerSecond(speed), delay, serving, rate, lag, tail: Some(tail), encoding, is_capped: false });
         prop_assert!(swarm.plan(1).is_some());
     }
 }

@@ -44,7 +44,7 @@ impl Part {
 
     /// The same where no leader has planned the epoch: a run's first, and all of a run before version 3003.
     pub fn unplanned(ladder: &Ladder, window: Duration, share: Option<Samples>, means: Option<Means>) -> Self {
-        let fits = |bytes| means.is_some_and(|means| means.upload(bytes) <= window);
+        let fits = |bytes| means.is_some_and(|means| means.upload(bytes) <= window && means.affords(ladder, bytes));
         let (format, _) = ladder.choose(share.map(|share| share.0 as f64), fits).unwrap_or(ladder.coarsest());
         Self { format: Some(format), ..Self::default() }
     }

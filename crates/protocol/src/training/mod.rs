@@ -206,12 +206,15 @@ pub(crate) struct Training {
     fingerprints: Fingerprints,
     /// How many seals have counted a batch of another peer's that this peer had computed too.
     pub shared_epochs: u64,
+    /// See [`Start::is_capped`](crate::Start::is_capped).
+    pub is_capped: bool,
 }
 
 impl Training {
     pub fn new(cx: &mut Context, trains: bool) -> Self {
         Self {
             trains,
+            is_capped: cx.is_capped,
             next_sample: cx.rng.random_range(cx.stranger.map_or(FIRST_SAMPLES, ration::first_ids)),
             ration: None,
             epoch: Epoch(0),

@@ -84,11 +84,16 @@ impl Restraint {
 
     /// Whether to order from spent donors too, with `share_here` of the chunks fetched.
     pub fn insists(&mut self, cx: &Context, starved: bool, share_here: f64) -> bool {
+        self.is_starved_out(cx, starved) || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here) || self.overdue
+    }
+
+    /// Whether it has been `starved` by all other donors for long enough.
+    pub fn is_starved_out(&mut self, cx: &Context, starved: bool) -> bool {
         self.starved_since = starved.then(|| self.starved_since.unwrap_or(cx.now));
         let starved_out = self.starved_since.is_some_and(|at| cx.now - at >= self.patience);
         if starved_out {
             self.starved_out_at = Some(cx.now);
         }
-        starved_out || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here) || self.overdue
+        starved_out
     }
 }

@@ -55,6 +55,9 @@ impl Sum for Samples {
 pub struct BytesPerSecond(pub u32);
 
 impl BytesPerSecond {
+    /// Stands for the speed of a peer that is to sum or serve only if no other can.
+    pub(crate) const LAST_RESORT: Self = Self(1);
+
     /// How long `bytes` take at this speed.
     pub fn time_for(self, bytes: u64) -> Duration {
         Duration::from_secs_f64(bytes as f64 / f64::from(self.0.max(1)))

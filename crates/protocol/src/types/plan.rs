@@ -220,6 +220,12 @@ impl Plan {
         self.info(seat).is_server() || self.is_hub(seat)
     }
 
+    /// Whether a member of this group can be dialled, and has no monthly cap.
+    pub(crate) fn has_uncapped_server(&self, group: u32) -> bool {
+        let mut members = self.groups[group as usize].seats.iter().map(|&seat| self.info(seat));
+        members.any(|info| info.contact.address.is_some() && !info.is_capped)
+    }
+
     /// The least uplink that counts as strong in a group: half of the best that all its members can reach.
     pub(crate) fn strong_uplink(&self, group: u32) -> u32 {
         let members = self.groups[group as usize].seats.iter().filter(|&&seat| self.serves_group(seat));

@@ -36,12 +36,14 @@ pub(crate) fn group_size(charter: &Charter) -> usize {
 pub struct PeerInfo {
     /// Who it is, and where it can be dialled.
     pub contact: Contact,
-    /// Its measured uplink; zero until it has been measured.
+    /// Its measured uplink; zero until it has been measured, and while it [is spared](Self::is_spared).
     pub uplink: BytesPerSecond,
     /// The checkpoints that it has on its disk, synced and verified.
     pub checkpoints: Vec<Checkpoint>,
     /// Whether its disk has lately failed or fallen behind, so that others had better be the holders.
     pub disk_failed: bool,
+    /// See [`Start::is_capped`](crate::Start::is_capped). Never set before version 3003.
+    pub is_capped: bool,
     /// Its invitation, if that may vote.
     pub invitation: Option<InvitationId>,
     /// In its place, if that may not vote and the run is open.
@@ -76,12 +78,17 @@ struct PackedInfo<C> {
 /// A stranger's disk holds nothing for others, so for a stranger this says that it has defaulted.
 const HAS_FAILED: u8 = 1;
 const IS_STRANGER: u8 = 1 << 1;
+const IS_CAPPED: u8 = 1 << 2;
 
 impl Serialize for PeerInfo {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let &Self { contact, uplink, ref checkpoints, disk_failed, invitation, stranger, wakes, started } = self;
-        let flags =
-            [(stranger.map_or(disk_failed, |it| it.has_defaulted), HAS_FAILED), (stranger.is_some(), IS_STRANGER)];
+        let &Self { contact, uplink, ref checkpoints, disk_failed, is_capped, invitation, stranger, wakes, started } =
+            self;
+        let flags = [
+            (stranger.map_or(disk_failed, |it| it.has_defaulted), HAS_FAILED),
+            (stranger.is_some(), IS_STRANGER),
+            (is_capped, IS_CAPPED),
+        ];
         let flags = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).sum();
         let invitation = stranger.map(|it| it.invitation).or(invitation);
         PackedInfo { contact, uplink, checkpoints, flags, invitation, wakes, started }.serialize(serializer)
@@ -95,7 +102,17 @@ impl From<PackedInfo<Vec<Checkpoint>>> for PeerInfo {
         let stranger = invitation.take_if(|_| has(IS_STRANGER));
         let stranger = stranger.map(|invitation| Stranger { invitation, has_defaulted: has(HAS_FAILED) });
         let disk_failed = has(HAS_FAILED) && stranger.is_none();
-        Self { contact, uplink, checkpoints, disk_failed, invitation, stranger, wakes, started }
+        Self {
+            contact,
+            uplink,
+            checkpoints,
+            disk_failed,
+            is_capped: has(IS_CAPPED),
+            invitation,
+            stranger,
+            wakes,
+            started,
+        }
     }
 }
 
@@ -135,6 +152,11 @@ impl From<PackedStarted> for Started {
 impl PeerInfo {
     pub(crate) fn is_well_formed(&self) -> bool {
         self.checkpoints.len() <= MAX_INFO_CHECKPOINTS
+    }
+
+    /// Whether it has a cap, and leaves the summing and serving to those who have none.
+    pub(crate) fn is_spared(&self) -> bool {
+        self.is_capped && self.uplink.0 == 0
     }
 
     /// Whether its disk may have a better state than the one that it has. It is there only for others to call on.

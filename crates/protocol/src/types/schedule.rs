@@ -48,6 +48,8 @@ pub struct Means {
     pub tail: Option<Millis>,
     /// For how long a cut stops its trainer.
     pub encoding: Millis,
+    /// Whether it sends only the coarsest format, since it has a monthly cap.
+    pub is_capped: bool,
 }
 
 impl Means {
@@ -58,6 +60,11 @@ impl Means {
     /// How long a contribution of this size takes to reach its owners.
     pub(crate) fn upload(&self, bytes: u64) -> Duration {
         self.speed.time_for(bytes) + self.delay.get()
+    }
+
+    /// Whether it would send a contribution of this size, if it had the time.
+    pub(crate) fn affords(&self, ladder: &Ladder, bytes: u64) -> bool {
+        !self.is_capped || bytes <= ladder.coarsest().1
     }
 
     /// The shortest window in which it can send that.
@@ -188,7 +195,8 @@ impl Planner<'_> {
         let about_s = (f64::from(self.staleness) * (window_s + tail_s)).max(self.target.0 as f64 / all_rate);
         let upload = |means: &&Means| {
             let (rate, time_s) = (f64::from(means.rate), |bytes| means.window(bytes).as_secs_f64());
-            let (format, bytes) = self.ladder.choose(Some(rate * about_s), |bytes| time_s(bytes) <= window_s)?;
+            let fits = |bytes| time_s(bytes) <= window_s && means.affords(self.ladder, bytes);
+            let (format, bytes) = self.ladder.choose(Some(rate * about_s), fits)?;
             let [upload_s, lag_s, encoding_s] =
                 [means.upload(bytes), means.lag.get(), means.encoding.get()].map(|time| time.as_secs_f64());
             let (worth, part_of_turn) = (worth(format), self.ladder.part_of_turn(format));
@@ -235,7 +243,8 @@ impl Schedule {
         let samples = f64::from(means.rate) * self.computing.get().as_secs_f64();
         // Its link was measured again since it said what it could do.
         let window = self.window.get().mul_f64(WINDOW_STEP);
-        ladder.choose(Some(samples), |bytes| means.window(bytes) <= window).map(|(format, _)| format)
+        let fits = |bytes| means.window(bytes) <= window && means.affords(ladder, bytes);
+        ladder.choose(Some(samples), fits).map(|(format, _)| format)
     }
 
     /// How many samples the epoch has use for from a peer with this format. After a long epoch it could have far more.

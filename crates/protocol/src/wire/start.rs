@@ -27,6 +27,9 @@ pub struct Start {
     pub seed: u64,
     /// Whether it has a trainer. One without still reduces, serves and holds checkpoints.
     pub trains: bool,
+    /// Whether its volunteer has capped its monthly data. It then sends the coarsest format, and sums and serves only where
+    /// nobody else can. See journal/caps-and-hours.md.
+    pub is_capped: bool,
     /// Whether it keeps only one state in memory. All peers of a run must say the same: see [`Charter::is_large`].
     pub one_state: bool,
     /// Where to look for the swarm: the invitation's addresses, then the remembered ones.

@@ -73,6 +73,8 @@ pub(super) struct Blob {
     /// Whether its chunks go to the disk as they arrive, or have gone there.
     pub shelves: bool,
     pub restraint: Restraint,
+    /// The same toward donors that have a monthly cap.
+    pub capped_restraint: Restraint,
     pub progress_at: Time,
     /// When it last had no more than half of the chunks.
     pub half_at: Time,
@@ -118,6 +120,7 @@ impl Blob {
             turns: Vec::new(),
             shelves: false,
             restraint: Restraint::new(now),
+            capped_restraint: Restraint::new(now),
             progress_at: now,
             half_at: now,
             declined_at: None,

@@ -212,7 +212,7 @@ impl Blob {
         if std::mem::replace(&mut self.all_told, true) {
             return;
         }
-        let count = self.count;
+        let (count, uplink) = (self.count, if cx.is_spared { BytesPerSecond::LAST_RESORT } else { uplink });
         let fastest = self.neighbours.values().map(|neighbour| neighbour.uplink).max().unwrap_or_default();
         // Whoever can serve little has little to announce.
         let gap = if uplink.0 >= fastest.0 / 3 && !self.catching_up { ms(80) } else { ms(300) };

@@ -34,7 +34,7 @@ impl Blob {
         let bundle = self.bundle(cx);
         let least_allowance =
             |uplink: BytesPerSecond| (chunks * bundle).min((uplink.bytes_in(time) / chunk_bytes) as usize);
-        let spares_spent = self.spares_spent(cx);
+        let (spares_spent, spares_capped) = (self.spares_spent(cx), self.spares_capped(cx));
         let eviction = self.eviction(cx, claim);
         // Nobody can check a preview, and the seal waits for a decider.
         let may_wait = claim.urgency > Urgency::Deciding || cx.since(self.progress_at) > EVICTION_PATIENCE;
@@ -50,6 +50,7 @@ impl Blob {
                     && !(neighbour.contact.address.is_some() && Some(neighbour.uplink.0 / 2) < eviction)
                     && (asks_strangers || !neighbour.is_stranger)
                     && !(spares_spent && neighbour.spent)
+                    && !(spares_capped && neighbour.uplink == BytesPerSecond::LAST_RESORT)
                     && neighbour.has.iter().any(|has| has.exceeds(covered))
             });
             let best = open.max_by_key(|it| {
@@ -104,6 +105,16 @@ impl Blob {
         }
         let starved = !self.has_source(|other| !other.spent && other.shunned_until <= cx.now);
         !self.restraint.insists(cx, starved, self.count as f64 / self.chunks.len() as f64)
+    }
+
+    /// The same for donors with a monthly cap. They are asked only if no other has anything, or sends it.
+    fn spares_capped(&mut self, cx: &Context) -> bool {
+        let is_capped = |neighbour: &Neighbour| neighbour.uplink == BytesPerSecond::LAST_RESORT;
+        if !self.neighbours.values().any(is_capped) {
+            return false;
+        }
+        let has_other = self.has_source(|other| !is_capped(other) && other.shunned_until <= cx.now);
+        !self.capped_restraint.is_starved_out(cx, !has_other || cx.since(self.progress_at) > STARVED_AFTER)
     }
 
     /// The best uplink among the sources that cannot be dialled, if dialable ones that are not much better should be

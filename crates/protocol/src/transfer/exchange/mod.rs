@@ -91,7 +91,10 @@ impl Exchange {
     }
 
     fn add(&mut self, cx: &Context, root: Hash, mut blob: Blob) {
-        self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
+        for before in self.blobs.values() {
+            blob.restraint.learn_from(&before.restraint);
+            blob.capped_restraint.learn_from(&before.capped_restraint);
+        }
         for (_, from, have) in self.early.iter().filter(|(_, _, have)| have.root == root) {
             blob.on_have(cx, *from, have.clone());
         }
