@@ -40,9 +40,15 @@ pub struct Config {
     pub dht: Dht,
     /// The most that it sends in a second, over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
-    /// The most that it sends and receives, together, in a calendar month (UTC). It then leaves, with
-    /// [`StopError::MonthlyCap`](crate::StopError::MonthlyCap).
+    /// The most that it sends and receives, together, in a month. It then leaves, with
+    /// [`StopError::MonthlyCap`](crate::StopError::MonthlyCap). See also [`is_capped`](swarmstep_protocol::Start::is_capped).
     pub max_monthly_bytes: Option<u64>,
+    /// The day (UTC) on which that month begins, from 1 to 31. A month that has no such day has its last.
+    pub month_begins_on: u8,
+    /// Whether it also leaves once it has moved the share of that cap that falls to the days so far.
+    // Gains a volunteer who is there on every day of the month, and not only on its first few. Off because somebody must
+    // start the peer again each day: turn it on in a program that does, as `swarmstep train` has. See journal/caps-and-hours.md.
+    pub spreads_cap: bool,
     /// How much of the disk may go to the checkpoints before the saved one, which an organiser can roll back to.
     pub history_bytes: u64,
     /// How long its link may prove too slow to keep up before it leaves, with
@@ -81,6 +87,8 @@ impl Config {
             dht: Dht::Usual,
             max_upload_bytes_per_s: None,
             max_monthly_bytes: None,
+            month_begins_on: 1,
+            spreads_cap: false,
             history_bytes: 16_000_000_000,
             slow_link_patience: Some(Duration::from_secs(300)),
             search_patience: Duration::from_secs(60),

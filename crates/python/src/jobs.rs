@@ -120,25 +120,37 @@ fn ask_swarm(config: &Config, charter: &Charter, named: Option<&str>) -> Option<
 
 /// Has the folder remember what was given. Gives whether it does, and the cache's size if one was ever set.
 #[pyfunction]
+#[expect(clippy::too_many_arguments, reason = "they are the command's options")]
 pub fn keep_limits(
     invitation: Option<&str>,
     folder: PathBuf,
     max_upload_bytes_per_s: Option<u64>,
     max_monthly_bytes: Option<u64>,
+    month_starts: Option<u8>,
     history_bytes: Option<u64>,
     cache_bytes: Option<u64>,
     no_upnp: bool,
 ) -> PyResult<(bool, Option<u64>)> {
     let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
-    let given = Given { max_upload_bytes_per_s, max_monthly_bytes, history_bytes, cache_bytes, no_upnp };
+    let given = Given { max_upload_bytes_per_s, max_monthly_bytes, month_starts, history_bytes, cache_bytes, no_upnp };
     let limits = given.or_kept_in(&folder).map_err(errors::of_folder)?;
     Ok((limits.keep_before_start(&Config::new(folder, invitation)).map_err(errors::of_folder)?, limits.cache_bytes))
 }
 
-/// Whether the peer of `folder` has used up this month's data under such a cap.
+/// If `swarmstep train` may move no data today: the day on which it may again, and whether that is within the month.
+/// With no cap it goes by the folder's.
 #[pyfunction]
-pub fn is_cap_reached(folder: PathBuf, cap_bytes: u64) -> bool {
-    MonthlyCap::is_reached(&folder, cap_bytes)
+pub fn cap_renews(folder: PathBuf, max_monthly_bytes: Option<u64>) -> PyResult<Option<(String, bool)>> {
+    let limits = Given { max_monthly_bytes, ..Given::default() }.or_kept_in(&folder).map_err(errors::of_folder)?;
+    let mut config = Config { spreads_cap: true, ..Config::new(folder, None) };
+    limits.apply_to(&mut config);
+    Ok(MonthlyCap::barring(&config).map(|cap| (cap.renews.to_string(), cap.is_days_share)))
+}
+
+/// Has the status of a stopped peer say why it is. False if no peer has run in `folder`.
+#[pyfunction]
+pub fn note_absence(folder: PathBuf, reason: String) -> bool {
+    swarmstep_node::Status::note_absence(&folder, reason)
 }
 
 /// Makes the name of a new file or folder outlast a power cut.

@@ -74,7 +74,7 @@ mod _core {
     use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
     use crate::jobs::{
-        default_folder, is_cap_reached, keep_limits, parse_cap, preview, replace_file, status_of, sync_name,
+        cap_renews, default_folder, keep_limits, note_absence, parse_cap, preview, replace_file, status_of, sync_name,
     };
     #[pymodule_export]
     use crate::node::PyNode;

@@ -83,9 +83,11 @@ impl PyNode {
         let mut config = Config::new(path::absolute(folder)?, invitation);
         config.mark_places = disk::usual_mark_places(&config.folder);
         let given =
-            Given { max_upload_bytes_per_s, max_monthly_bytes, history_bytes, cache_bytes: None, no_upnp: !upnp };
+            Given { max_upload_bytes_per_s, max_monthly_bytes, history_bytes, no_upnp: !upnp, ..Given::default() };
         let caps = given.or_kept_in(&config.folder).map_err(errors::of_folder)?;
         caps.apply_to(&mut config);
+        let held_job = std::env::var(jobs::HELD_JOB).ok();
+        config.spreads_cap = held_job.is_some();
         config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
         config.public_address =
             py.detach(|| public_address.map(swarmstep_node::look_up_own)).transpose().map_err(bad_value)?;
@@ -109,7 +111,7 @@ impl PyNode {
             life,
             search_patience,
             no_route,
-            held_job: std::env::var(jobs::HELD_JOB).ok(),
+            held_job,
             hurried_at: OnceLock::new(),
             was_interrupted: AtomicBool::new(false),
         })

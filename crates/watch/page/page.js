@@ -92,6 +92,7 @@ function showTiles(status) {
   say("traffic", bytes(traffic.month_bytes));
   say("traffic-note", sentence(
     traffic.max_monthly_bytes !== null && `capped at ${bytes(traffic.max_monthly_bytes)}`,
+    traffic.affordable_hours_a_day != null && `enough for ${Number(traffic.affordable_hours_a_day.toPrecision(2))} hours a day`,
     traffic.expected_monthly_bytes !== null && `${bytes(traffic.expected_monthly_bytes)} a month at this pace`,
   ));
 }

@@ -107,7 +107,7 @@ fn gauges(status: &Status) -> impl IntoIterator<Item = (&'static str, &'static s
         ("saved_checkpoint_epoch", "The newest saved checkpoint", status.saved.and_then(number)),
         ("saved_checkpoint_holders", "The peers online that hold it", saved.map(|saved| saved.holders.into())),
         ("uplink_bytes_per_second", "Its measured uplink", traffic.uplink_bytes_per_s.and_then(number)),
-        ("month_bytes", "Bytes sent and received in this calendar month", number(traffic.month_bytes)),
+        ("month_bytes", "Bytes sent and received in this month", number(traffic.month_bytes)),
         ("month_cap_bytes", "Its cap on those", traffic.max_monthly_bytes.and_then(number)),
         ("month_expected_bytes", "What thirty days at this pace move", traffic.expected_monthly_bytes.and_then(number)),
         ("warnings", "How many warnings it has for its user", number(status.warnings.len() as u64)),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use swarmstep_node::Status;
 use swarmstep_node::status::{CatchUp, Phase, Warning};
 
-use crate::words::{bytes, count, harmless, seconds};
+use crate::words::{bytes, count, harmless, hours_a_day, seconds};
 
 /// Lines that stand in for a progress bar come no more often than this.
 const GAP: Duration = Duration::from_secs(5);
@@ -113,6 +113,10 @@ impl Narrator {
         let dialable = status.dialable_at.is_some();
         let news = (dialable || status.peers_online > 1) && self.dialable.replace(dialable) != Some(dialable);
         news.then(|| match status.dialable_at {
+            Some(address) if status.traffic.max_monthly_bytes.is_some() => format!(
+                "Others can dial this peer at {address}. It sums and serves for them only while no peer without a \
+                 monthly cap can."
+            ),
             Some(address) => format!("Others can dial this peer at {address}, so it sums and serves for them too."),
             None if status.trains => "Others cannot dial this peer. It trains all the same.".into(),
             None => "Others cannot dial this peer, so it can help very little: forward its port on your router.".into(),
@@ -134,13 +138,10 @@ impl Narrator {
             return None;
         }
         self.forecast_bytes = Some(expected);
-        let limit = match status.traffic.max_monthly_bytes {
+        let limit = match status.traffic.max_monthly_bytes.zip(status.traffic.affordable_hours_a_day) {
             None => "There is no monthly cap.".into(),
-            Some(cap) if cap >= expected => format!("That is within your cap of {}.", bytes(cap)),
-            Some(cap) => {
-                let left_s = cap.saturating_sub(status.traffic.month_bytes) as f64 / expected as f64 * 30.0 * 86_400.0;
-                format!("It will leave at your cap of {}, in about {}.", bytes(cap), seconds(left_s))
-            }
+            Some((cap, 24.0..)) => format!("That is within your cap of {}.", bytes(cap)),
+            Some((cap, hours)) => format!("Your cap of {} affords about {}.", bytes(cap), hours_a_day(hours)),
         };
         Some(format!("Around the clock, this peer would move about {} a month. {limit}", bytes(expected)))
     }

@@ -5,7 +5,7 @@ use std::fmt;
 use swarmstep_node::Status;
 use swarmstep_node::status::{DropReason, Progress, Traffic};
 
-use crate::words::{bytes, count, harmless, seconds};
+use crate::words::{bytes, count, harmless, hours_a_day, seconds};
 
 const SHOWN_CONTRIBUTORS: usize = 5;
 
@@ -114,6 +114,7 @@ fn traffic(traffic: &Traffic) -> String {
     let cap = traffic.max_monthly_bytes.map(|cap| format!(" of {}", bytes(cap))).unwrap_or_default();
     let mut parts = vec![format!("{}{cap} this month", bytes(traffic.month_bytes))];
     parts.extend(traffic.expected_monthly_bytes.map(|expected| format!("{} a month at this pace", bytes(expected))));
+    parts.extend(traffic.affordable_hours_a_day.map(|hours| format!("the cap affords {}", hours_a_day(hours))));
     parts.extend(traffic.max_upload_bytes_per_s.map(|cap| format!("upload capped at {}/s", bytes(cap))));
     parts.join(", ")
 }

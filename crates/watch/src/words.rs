@@ -21,6 +21,14 @@ pub(crate) fn seconds(seconds: f64) -> String {
     }
 }
 
+/// `3.5 hours a day`, `0.20 hours a day (12 minutes)`.
+pub(crate) fn hours_a_day(hours: f64) -> String {
+    match hours {
+        1.0.. => format!("{hours:.1} hours a day"),
+        _ => format!("{hours:.2} hours a day ({})", seconds(3600.0 * hours)),
+    }
+}
+
 /// Somebody else's text, without the characters that would steer a terminal.
 pub(crate) fn harmless(text: &str) -> String {
     text.chars().map(|letter| if letter.is_control() { char::REPLACEMENT_CHARACTER } else { letter }).collect()

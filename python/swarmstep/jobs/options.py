@@ -11,6 +11,12 @@ def count(text: str) -> int:
     return int(text)
 
 
+def day(text: str) -> int:
+    if not text.isdecimal() or not 1 <= int(text) <= 31:
+        raise ArgumentTypeError("give a day of the month, from 1 to 31")
+    return int(text)
+
+
 def cap(text: str, is_speed: bool = False) -> int:
     """0 stands for none."""
     try:

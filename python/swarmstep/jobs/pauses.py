@@ -1,10 +1,12 @@
-"""`swarmstep pause` and `resume`, chosen hours, and stepping aside. Only computing stops: the peer keeps up."""
+"""`swarmstep pause` and `resume`, chosen hours, and stepping aside. `absence` leaves the run for a long pause."""
 
 import argparse
 import math
+import os
 import re
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +19,7 @@ from .terminal import say
 PAUSE_FILE = "paused"
 _POLL_S = 0.25
 _MINUTES_PER_DAY = 24 * 60
+_DAY_S = 60 * _MINUTES_PER_DAY
 _BUSY_CORES = 0.5
 _LOOK_EVERY_S = 3
 _QUIET_S = 60
@@ -45,16 +48,19 @@ def hours(text: str) -> Hours:
 class OtherPrograms:
     """Takes the machine to be in its owner's use while other programs keep its processor busy."""
 
-    def __init__(self) -> None:
-        self._looked_at, self._others_s, self._busy_at = time.monotonic(), _others_cpu_s(), -math.inf
+    def __init__(self, were_busy: bool = False) -> None:
+        self._looked_at, self._others_s = time.monotonic(), _others_cpu_s()
+        self._busy_at = self._looked_at if were_busy else -math.inf
+        self._busy_since = -math.inf
 
-    def are_busy(self) -> bool:
+    def busy_for_s(self) -> float | None:
         if (now := time.monotonic()) - self._looked_at >= _LOOK_EVERY_S:
             before_s, self._others_s = self._others_s, _others_cpu_s()
             if self._others_s - before_s > _BUSY_CORES * (now - self._looked_at):
+                self._busy_since = self._busy_since if now - self._busy_at < _QUIET_S else now
                 self._busy_at = now
             self._looked_at = now
-        return now - self._busy_at < _QUIET_S
+        return now - self._busy_since if now - self._busy_at < _QUIET_S else None
 
 
 def _others_cpu_s() -> float:
@@ -85,12 +91,17 @@ class Pauses(NamedTuple):
         return told is not None
 
     def reason(self) -> str | None:
-        if (self.folder / PAUSE_FILE).exists():
-            return "Paused until `swarmstep resume`."
+        return (until := self.until()) and f"Paused until {until}."
+
+    def until(self, least_s: float = 0) -> str | None:
+        """What ends the pause, if there is one that has lasted so long. One outside the hours always has."""
+        with suppress(OSError):
+            if abs(time.time() - (self.folder / PAUSE_FILE).stat().st_mtime) >= least_s:
+                return "`swarmstep resume`"
         if self.hours and not self.hours.include(datetime.now()):
-            return f"Paused until {self.hours.start // 60:02}:{self.hours.start % 60:02}."
-        if self.others and self.others.are_busy():
-            return "Paused until other programs have been quiet for a minute."
+            return f"{self.hours.start // 60:02}:{self.hours.start % 60:02}"
+        if self.others and (busy_s := self.others.busy_for_s()) is not None and busy_s >= least_s:
+            return "other programs have been quiet for a minute"
         return None
 
 
@@ -101,17 +112,26 @@ def trainers_folder(given: Path | None) -> Path:
     return folder
 
 
-def _pause_file(command: str, purpose: str, words: list[str]) -> Path:
+def _parser(command: str, purpose: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"swarmstep {command}", description=purpose)
     parser.add_argument("--dir", type=Path, help="the peer's folder [default: that of the one run you have joined]")
-    return trainers_folder(parser.parse_args(words).dir) / PAUSE_FILE
+    return parser
 
 
 def pause(words: list[str]) -> None:
-    _pause_file("pause", "Have `train` stop computing, while its peer keeps up with the run.", words).touch()
-    say("A language model's training stops after its batch, until `swarmstep resume`. An organiser's script does not.")
+    parser = _parser("pause", "Have `train` stop computing. After five minutes it leaves the run, and frees the card.")
+    parser.add_argument("--leave", action="store_true", help="do that at once")
+    given = parser.parse_args(words)
+    if not (path := trainers_folder(given.dir) / PAUSE_FILE).exists():
+        path.touch()
+    if given.leave:
+        # The file's age is the pause's.
+        os.utime(path, (time.time() - _DAY_S,) * 2)
+    when = "now" if given.leave else "in five minutes, or now if its job is a script"
+    say(f"Training stops until `swarmstep resume`. The peer leaves the run and frees its memory {when}.")
 
 
 def resume(words: list[str]) -> None:
-    _pause_file("resume", "Have `train` compute again.", words).unlink(missing_ok=True)
+    given = _parser("resume", "Have `train` compute again.").parse_args(words)
+    (trainers_folder(given.dir) / PAUSE_FILE).unlink(missing_ok=True)
     say("The pause is over.")

@@ -8,25 +8,25 @@ import json
 import math
 import os
 import sys
-import time
 from collections.abc import Callable
 from contextlib import nullcontext
 from importlib.util import module_from_spec, spec_from_file_location
 from pathlib import Path
 
 from .. import _core
-from ..errors import JobChangedError, JobError, LossError, MonthlyCapError
+from ..errors import JobChangedError, JobError, LossError, MonthlyCapError, NoRouteError, StoppedError
 from . import cache, consent, description, extras, options, pauses, standby, synced
+from .absence import LONG_PAUSE_S, Absence, AwayError
 from .consent import Preview
 from .description import LanguageModel, Script
+from .restart import Restart
 from .terminal import can_ask, first_line, say
 
 _SCRIPT_MODULE = "organisers_script"
 _HELD_JOB = "SWARMSTEP_JOB"
 """A peer that starts with this in its environment leaves, with `JobChangedError`, once the run has another job."""
-_MONTH_POLL_S = 60
 _CACHE_BYTES = 2_000_000_000
-_MODELS_OPTIONS = "hours", "step_aside", "device", "batch_size", "shards", "until_epoch", "held_out"
+_MODELS_OPTIONS = "step_aside", "device", "batch_size", "shards", "until_epoch", "held_out"
 
 
 def make_parser() -> argparse.ArgumentParser:
@@ -37,9 +37,9 @@ def make_parser() -> argparse.ArgumentParser:
     add("--yes", action="store_true", help="agree without being asked, unless the job is the organiser's own script")
     agrees = "agree to run the organiser's script, if it has this hash; may be repeated"
     add("--allow-script", action="append", default=[], metavar="SHA256", help=agrees)
+    add("--hours", type=pauses.hours, metavar="FROM-TO", help="take part only then, such as 22-7, in local time")
     add_limits(parser)
     add = parser.add_argument_group("for a language model").add_argument
-    add("--hours", type=pauses.hours, metavar="FROM-TO", help="compute only then, such as 22-7, in local time")
     # It gives the owner the machine back, so turn it on for a desktop. Off because a machine that is always a little
     # busy would never train. See journal/one-command.md.
     add("--step-aside", action="store_true", help="do not compute while other programs use over half a core")
@@ -60,6 +60,7 @@ def make_parser() -> argparse.ArgumentParser:
 def add_limits(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("limits, which the folder remembers").add_argument
     add("--max-monthly", type=options.cap, metavar="SIZE", help="data sent and received, such as 500GB, or none")
+    add("--month-starts", type=options.day, metavar="DAY", help="when your provider's month does [default: 1]")
     add("--max-upload", type=options.speed, metavar="SPEED", help="such as 10Mbit/s or 2MB/s, or none")
     add("--history", type=options.cap, metavar="SIZE", help="the disk for older checkpoints, or none [default: 16GB]")
     add("--cache", type=options.cap, metavar="SIZE", help="the disk for shards, or none [default: 2GB]")
@@ -67,41 +68,72 @@ def add_limits(parser: argparse.ArgumentParser) -> None:
 
 def keep_limits(given: argparse.Namespace, invitation: str | None, folder: Path, no_upnp: bool = False) -> bool:
     """Has a folder that exists remember the limits that were given. Gives whether it does."""
-    limits = given.max_upload, given.max_monthly, given.history, given.cache
-    are_kept = _core.keep_limits(invitation, str(folder), *limits, no_upnp)[0]
+    are_kept = _keep_limits(given, invitation, folder, no_upnp)[0]
     if are_kept and given.max_monthly is not None:
         consent.change_cap(folder, given.max_monthly)
     return are_kept
 
 
+def _keep_limits(
+    given: argparse.Namespace, invitation: str | None, folder: Path, no_upnp: bool
+) -> tuple[bool, int | None]:
+    limits = given.max_upload, given.max_monthly, given.month_starts, given.history, given.cache
+    return _core.keep_limits(invitation, str(folder), *limits, no_upnp)
+
+
 def main(words: list[str]) -> None:
-    parser = make_parser()
+    parser, restart = make_parser(), Restart(words)
     given = parser.parse_args(words)
+    job_name, absence = None, None
+    if restart.folder is not None:
+        _leave_to_folder(given, restart.folder)
+        absence = Absence(_pauses(given, Path(restart.folder), has_been_away=True), None)
     # First of all, since anything after it may fail.
-    if ((folder := Path(given.dir or _core.default_folder(given.invitation))) / "invitation").exists():
+    elif ((folder := Path(given.dir or _core.default_folder(given.invitation))) / "invitation").exists():
         keep_limits(given, given.invitation, folder, given.no_upnp)
-    say("Looking for the run...")
-    job_name = None
     while True:
+        if absence is not None:
+            absence.wait()
+        say("Looking for the run...")
         try:
             preview = _core.preview(given.invitation, given.dir, given.listen, given.peer, job_name)
         except ValueError as error:
             parser.error(f"--listen or --peer: {error}")
         try:
-            _take_part(Preview(**json.loads(preview)), copy.copy(given), is_replaced=job_name is not None)
-            return
+            is_replaced, is_back = job_name is not None, absence is not None
+            if (absence := _take_part(Preview(**json.loads(preview)), copy.copy(given), is_replaced, is_back)) is None:
+                return
+            if absence.cap is None:
+                restart.attempt(absence.pauses.folder)
+                _leave_to_folder(given, str(absence.pauses.folder))
         except JobChangedError as changed:
             job_name = changed.job_name
+            say("The organiser has replaced the run's job, so the old one has stopped.")
+        except NoRouteError as error:
+            # Nobody is at the machine to start it again.
+            if absence is None:
+                raise
+            say(f"Trying again, as {error}")
         finally:
             os.environ.pop(_HELD_JOB, None)
-        say("The organiser has replaced the run's job, so the old one has stopped.")
         _forget_job()
 
 
-def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool) -> None:
+def _leave_to_folder(given: argparse.Namespace, folder: str) -> None:
+    """It has the invitation and the limits by now, and another command may have changed those since."""
+    given.dir = folder
+    given.invitation = given.max_upload = given.max_monthly = given.month_starts = given.history = given.cache = None
+
+
+def _pauses(given: argparse.Namespace, folder: Path, has_been_away: bool = False) -> pauses.Pauses:
+    return pauses.Pauses(folder, given.hours, pauses.OtherPrograms(has_been_away) if given.step_aside else None)
+
+
+def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool, is_back: bool) -> Absence | None:
+    """Gives what to wait for, if the peer has left and is to come back."""
     if preview.is_closed:
         say(f'The run "{preview.name}" is over, and needs this peer no longer. Thank you.')
-        return
+        return None
     if preview.job is None:
         raise JobError(
             f'the run "{preview.name}" does not say what to train: ask its organiser for their training script, or '
@@ -112,7 +144,8 @@ def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool) -
         extras.require(*extras.FOR_MODELS)
     elif any(vars(given)[name] for name in _MODELS_OPTIONS):
         raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
-    consent.describe(preview, job)
+    if not is_back or not consent.is_given(preview, job, given.yes, given.allow_script):
+        consent.describe(preview, job)
     settings = {
         "folder": preview.folder,
         "listen": given.listen,
@@ -127,29 +160,36 @@ def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool) -
     with standby.meanwhile(given.invitation, **settings) if stays else nullcontext():
         cap = consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly)
     synced.make_folder(Path(preview.folder), 0o700)
-    are_kept, cache_bytes = _core.keep_limits(
-        given.invitation, preview.folder, given.max_upload, cap, given.history, given.cache, given.no_upnp
-    )
+    given.max_monthly = cap
+    are_kept, cache_bytes = _keep_limits(given, given.invitation, Path(preview.folder), given.no_upnp)
     consent.record(preview, cap)
     given.cache = _CACHE_BYTES if cache_bytes is None else cache_bytes
     caps = {"max_monthly_bytes": cap, "max_upload_bytes_per_s": given.max_upload, "history_bytes": given.history}
+    absence = Absence(_pauses(given, Path(preview.folder)), None if are_kept else cap)
+    # A script cannot be told to stop computing.
+    long_pause_s = 0 if isinstance(job, Script) else LONG_PAUSE_S
+    if reason := absence.reason(long_pause_s):
+        if not _core.note_absence(preview.folder, reason):
+            # That sets the folder up, so that `status` and a plain `train` work.
+            with standby.meanwhile(given.invitation, **settings):
+                pass
+        return absence
     os.environ[_HELD_JOB] = preview.job_name
-    train = _script(preview, job, is_replaced) if isinstance(job, Script) else _language_model(preview, job, given)
-    while True:
-        try:
+    if isinstance(job, Script):
+        train = _script(preview, job, is_replaced)
+    else:
+        train = _language_model(preview, job, given, absence.pauses, is_back)
+    try:
+        with absence.watch(long_pause_s):
             train(given.invitation, **settings, **caps)
-            return
-        except MonthlyCapError:
-            say("This month's data is used up. Waiting for the next month; or start again with a higher --max-monthly.")
-        if are_kept:
-            # Another start may change the folder's caps while this one waits.
-            caps = dict.fromkeys(caps)
-        time.sleep(_MONTH_POLL_S)
-        while cap and _core.is_cap_reached(preview.folder, cap):
-            time.sleep(_MONTH_POLL_S)
+    except AwayError:
+        return absence
+    return None
 
 
-def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namespace) -> Callable[..., None]:
+def _language_model(
+    preview: Preview, job: LanguageModel, given: argparse.Namespace, paused: pauses.Pauses, is_back: bool
+) -> Callable[..., None]:
     # The config is in the charter and the weights are in the swarm. So nothing in a config can have anything fetched.
     os.environ.update(HF_HUB_OFFLINE="1", USE_HUB_KERNELS="0")
     os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")
@@ -160,15 +200,16 @@ def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namesp
     sources = [*(given.shards or []), *job.sources]
     shards = cache.Shards(job.index, sources, cache.folder_in(folder, sources), given.cache)
     held_out = HeldOut(given.held_out, job, given.evaluate_every) if given.held_out else None
-    others = pauses.OtherPrograms() if given.step_aside else None
     trainer = Trainer(preview, job, shards, given.device, given.batch_size, held_out)
-    return functools.partial(trainer.train, pauses.Pauses(folder, given.hours, others), given.until_epoch or math.inf)
+    return functools.partial(trainer.train, paused, given.until_epoch or math.inf)
 
 
 def _forget_job() -> None:
     """Frees its model, and closes any peer that it has left open."""
     sys.modules.pop(_SCRIPT_MODULE, None)
     gc.collect()
+    if (torch := sys.modules.get("torch")) is not None and torch.cuda.is_initialized():
+        torch.cuda.empty_cache()
 
 
 def _script(preview: Preview, script: Script, is_replaced: bool) -> Callable[..., None]:
@@ -179,7 +220,7 @@ def _script(preview: Preview, script: Script, is_replaced: bool) -> Callable[...
             try:
                 _load(script, Path(preview.folder))(invitation, **settings)
                 return
-            except (JobChangedError, MonthlyCapError):
+            except (JobChangedError, MonthlyCapError, StoppedError):
                 raise
             except Exception as error:
                 if not (preview.has_old_loop or is_replaced or isinstance(error, LossError)):

@@ -53,6 +53,11 @@ def leave_on_signals(node: _core.Node) -> None:
         _thread.start_new_thread(_watch, (_core.SignalWatch(unhandled),))
 
 
+def open_peers() -> list[_core.Node]:
+    """All of this process's."""
+    return _open(_peers)
+
+
 def _open(peers: "list[weakref.ref[_core.Node]]") -> list[_core.Node]:
     return [node for it in peers if (node := it()) is not None and node.is_open()]
 

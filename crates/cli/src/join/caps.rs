@@ -24,9 +24,12 @@ pub struct Caps {
     /// Such as 10Mbit/s or 2MB/s, or none. The folder remembers it
     #[arg(long, value_name = "SPEED", value_parser = speed)]
     max_upload: Option<Cap>,
-    /// Data sent and received in a calendar month, such as 500GB, or none. The folder remembers it
+    /// Data sent and received in a month, such as 500GB, or none. The folder remembers it
     #[arg(long, value_name = "SIZE", value_parser = size)]
     max_monthly: Option<Cap>,
+    /// The day on which your provider's month begins, from 1 to 31. The folder remembers it [default: 1]
+    #[arg(long, value_name = "DAY", value_parser = clap::value_parser!(u8).range(1..=31))]
+    month_starts: Option<u8>,
     /// The disk that older checkpoints may take, for rollbacks, such as 50GB or 0B. At most 1,024 are kept, however much room there is. The folder remembers it [default: 16GB]
     #[arg(long, value_name = "SIZE", value_parser = room)]
     history: Option<u64>,
@@ -43,6 +46,8 @@ pub struct Given {
     pub max_upload_bytes_per_s: Option<u64>,
     /// Sent and received together.
     pub max_monthly_bytes: Option<u64>,
+    /// The day on which that month begins.
+    pub month_starts: Option<u8>,
     /// For older checkpoints.
     pub history_bytes: Option<u64>,
     /// For a job's shards.
@@ -59,6 +64,9 @@ pub struct Limits {
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
     /// Sent and received together. 0 if it has been lifted, lest `swarmstep train` take it for lost and put it back.
     pub max_monthly_bytes: Option<u64>,
+    /// The day on which that month begins, if it is not the first. Release 0.1.0 refuses a file that has this key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub month_starts: Option<u8>,
     /// For older checkpoints, if it is not the node's default.
     pub history_bytes: Option<u64>,
     /// For a job's shards, if it is not the default of `swarmstep train`.
@@ -87,6 +95,7 @@ impl Caps {
         Given {
             max_upload_bytes_per_s: number(self.max_upload),
             max_monthly_bytes: number(self.max_monthly),
+            month_starts: self.month_starts,
             history_bytes: self.history,
             cache_bytes: None,
             no_upnp,
@@ -102,6 +111,7 @@ impl Given {
         Ok(Limits {
             max_upload_bytes_per_s: self.max_upload_bytes_per_s.map_or(kept.max_upload_bytes_per_s, NonZeroU64::new),
             max_monthly_bytes: monthly.or(kept.max_monthly_bytes),
+            month_starts: self.month_starts.or(kept.month_starts).filter(|&day| day > 1),
             history_bytes: self.history_bytes.or(kept.history_bytes),
             cache_bytes: self.cache_bytes.or(kept.cache_bytes),
             no_upnp: self.no_upnp || std::env::var_os("SWARMSTEP_UPNP").map_or(kept.no_upnp, |switch| switch != "1"),
@@ -146,6 +156,7 @@ impl Limits {
     pub fn apply_to(&self, config: &mut Config) {
         config.max_upload_bytes_per_s = self.max_upload_bytes_per_s;
         config.max_monthly_bytes = self.monthly_cap();
+        config.month_begins_on = self.month_starts.unwrap_or(1);
         config.history_bytes = self.history_bytes.unwrap_or(config.history_bytes);
         config.upnp = !self.no_upnp;
         if self.no_public_dht && Dht::is_public_allowed().is_none() {

@@ -34,6 +34,7 @@ pub(super) struct Present {
     pub catch_up: Option<CatchUp>,
     pub peers_online: u32,
     pub dialable_at: Option<SocketAddr>,
+    pub is_sole_server: bool,
     pub traffic: Traffic,
     /// Of its trainer, of its rows, of the epochs, of the checkpoints, of its mark, of its branch, and of its anchors.
     pub warnings: [Option<Warning>; 8],
@@ -98,6 +99,7 @@ impl Board {
         let is_behind = self.backing().knows_of_later_save();
         let drops = present.batches_dropped + *self.trainers_drops();
         let reasons = DropReason::ALL.into_iter().filter(|&reason| drops[reason] > 0);
+        let cap = present.traffic.max_monthly_bytes.filter(|_| present.is_sole_server).map(|_| Warning::CappedServer);
         Status {
             phase: present.phase,
             trains: present.trains,
@@ -117,8 +119,9 @@ impl Board {
             catch_up: present.catch_up,
             peers_online: present.peers_online,
             dialable_at: present.dialable_at,
+            is_sole_server: present.is_sole_server,
             traffic: present.traffic,
-            warnings: present.warnings.into_iter().flatten().chain(past.warnings).collect(),
+            warnings: present.warnings.into_iter().chain([cap]).flatten().chain(past.warnings).collect(),
             ..past
         }
     }
@@ -129,5 +132,14 @@ impl Status {
     pub fn from_folder(folder: &Path) -> Option<Self> {
         let traffic = Traffic { month_bytes: Usage::of(folder, Account::today()).bytes, ..Traffic::default() };
         Some(Self { epoch: last_epoch::read(folder), traffic, ..Ledger::file(folder).read()?.status() })
+    }
+
+    /// Has that say why the peer is [stopped](Self::stopped_because). False if no peer has run there.
+    pub fn note_absence(folder: &Path, reason: String) -> bool {
+        let Some(mut ledger) = Ledger::file(folder).read() else { return false };
+        ledger.ending = Some(reason);
+        // A peer that is running has the ledger to itself.
+        let _ = crate::disk::while_idle(folder, None, || Ledger::file(folder).write(&ledger));
+        true
     }
 }

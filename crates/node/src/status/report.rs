@@ -49,6 +49,9 @@ pub struct Status {
     pub peers_online: u32,
     /// Where others can dial it, if they can.
     pub dialable_at: Option<SocketAddr>,
+    /// Whether the others who are online can dial nobody else.
+    #[serde(default)]
+    pub is_sole_server: bool,
     /// Its own samples in the epochs that it has seen, over all its restarts.
     pub samples_counted: u64,
     /// How many of its batches have gone into no epoch since it started. Those that its loop has skipped do not count.
@@ -208,13 +211,13 @@ pub struct Cpu {
 }
 
 /// Bytes on the sockets: encryption is included, and the headers of TCP, UDP and IP are not.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     /// Since the peer started.
     pub sent_bytes: u64,
     /// Since the peer started.
     pub received_bytes: u64,
-    /// Sent and received in this calendar month (UTC), over all its restarts.
+    /// Sent and received in this month, over all its restarts.
     pub month_bytes: u64,
     /// What thirty days around the clock would send and receive, going by the last few epochs.
     pub expected_monthly_bytes: Option<u64>,
@@ -224,6 +227,11 @@ pub struct Traffic {
     pub max_upload_bytes_per_s: Option<u64>,
     /// Its cap on monthly data.
     pub max_monthly_bytes: Option<u64>,
+    /// For how long what is left of that lasts on each day that is left of the month, at this pace. At most 24.
+    pub affordable_hours_a_day: Option<f64>,
+    /// Whether others sum and serve in its place, because of that cap.
+    #[serde(default)]
+    pub is_spared: bool,
 }
 
 /// Something amiss that does not stop the peer. It prints as one sentence that says what to do.
@@ -285,6 +293,8 @@ pub enum Warning {
     AwaitsClaim,
     /// It has slept, and no quorum has said since that the run is still over.
     EndUnconfirmed,
+    /// It has a monthly cap, and nobody else can be dialled.
+    CappedServer,
     /// It has lately met a peer whose anchors conflict with its own.
     Conflict,
     /// It holds checkpoints that may have been saved, and that the run has gone on without.
@@ -431,6 +441,10 @@ impl fmt::Display for Warning {
             Self::EndUnconfirmed => f.write_str(
                 "the run had ended, but may have been resumed while this machine slept, so this peer waits for a quorum \
                  of the voters: check its connection. If they have all left, stop it and ask the organiser for the export",
+            ),
+            Self::CappedServer => f.write_str(
+                "nobody else can be dialled, so this peer sums and serves for all despite its monthly cap, and the run \
+                 waits whenever it leaves: ask a volunteer who has no cap to open a port",
             ),
             Self::Conflict => f.write_str(
                 "another peer's anchors conflict with this one's, so the run has two histories that will not merge, as \

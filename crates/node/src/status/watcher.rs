@@ -21,7 +21,7 @@ use super::slow_link::{Judge, Look};
 use super::stalls::{self, Stalls};
 use super::waits::{Awaited, Wait, Waits};
 use crate::admission::Admission;
-use crate::caps::{Account, Meter, Usage};
+use crate::caps::{Account, Budget, Meter, Usage};
 use crate::clock::Moment;
 use crate::disk::{TrafficFile, last_epoch};
 use crate::{Config, MonthlyCap, StopError};
@@ -42,14 +42,16 @@ pub(crate) struct Settings {
     trains: bool,
     keeps_status: bool,
     max_upload_bytes_per_s: Option<NonZeroU64>,
-    max_monthly_bytes: Option<u64>,
+    budget: Option<Budget>,
+    month_begins_on: u8,
     slow_link_patience: Option<Duration>,
 }
 
 impl Settings {
     pub(crate) fn of(config: &Config, trains: bool) -> Self {
-        let &Config { keeps_status, max_upload_bytes_per_s, max_monthly_bytes, slow_link_patience, .. } = config;
-        Self { trains, keeps_status, max_upload_bytes_per_s, max_monthly_bytes, slow_link_patience }
+        let &Config { keeps_status, max_upload_bytes_per_s, month_begins_on, slow_link_patience, .. } = config;
+        let budget = Budget::of(config);
+        Self { trains, keeps_status, max_upload_bytes_per_s, budget, month_begins_on, slow_link_patience }
     }
 }
 
@@ -145,8 +147,10 @@ impl Watcher {
         admission: Arc<Admission>,
     ) -> Result<Self, MonthlyCap> {
         let meter = Meter::new(settings.max_upload_bytes_per_s);
+        let today = Account::today();
+        let opening = (Usage::of_month(folder, today, settings.month_begins_on), today);
         let mut watcher = Self {
-            account: Account::open(Usage::of(folder, Account::today()), settings.max_monthly_bytes, meter.clone())?,
+            account: Account::open(opening, settings.budget, meter.clone(), charter.state_bytes())?,
             meter,
             folder: folder.into(),
             me,
@@ -217,6 +221,7 @@ impl Watcher {
 
     /// Takes an epoch that the protocol has announced. No other is ever shown as this peer's.
     pub(crate) fn announce(&mut self, seal: &Seal, assurance: Assurance, peer: &Peer) {
+        self.account.on_caught_up();
         if self.settings.keeps_status {
             self.board.backing().follow(peer.anchors().newest());
             self.board.backing().announce(Moment::now(), seal, assurance);
@@ -238,7 +243,7 @@ impl Watcher {
 
     /// To be called after each tick. An error is a reason to leave.
     pub(crate) fn look(&mut self, now: Time, peer: &Peer) -> Result<(), StopError> {
-        if !self.settings.keeps_status && self.settings.max_monthly_bytes.is_none() && self.judge.is_none() {
+        if !self.settings.keeps_status && self.settings.budget.is_none() && self.judge.is_none() {
             return Ok(());
         }
         let (protocol, peer) = (peer, peer.snapshot());
@@ -255,7 +260,7 @@ impl Watcher {
         }
         self.post();
         self.account.review(Account::today())?;
-        if self.settings.max_monthly_bytes.is_some() && self.usage_failed.load(Relaxed) {
+        if self.settings.budget.is_some() && self.usage_failed.load(Relaxed) {
             return Err(StopError::Uncounted);
         }
         let look = Look {
@@ -354,9 +359,11 @@ impl Watcher {
             catch_up,
             peers_online: peer.round.map_or(0, |round| round.heads),
             dialable_at: peer.address,
+            is_sole_server: peer.is_sole_server,
             warnings,
             ..self.present
         };
+        self.present.traffic.is_spared = peer.is_spared;
         self.present.traffic.uplink_bytes_per_s = Some(u64::from(peer.uplink.0)).filter(|&speed| speed > 0);
     }
 
@@ -443,13 +450,15 @@ impl Watcher {
     }
 
     fn post(&mut self) {
+        let expected = self.rhythm.expected_monthly_bytes();
         self.present.traffic = Traffic {
             sent_bytes: self.meter.sent_bytes(),
             received_bytes: self.meter.received_bytes(),
             month_bytes: self.account.usage().bytes,
-            expected_monthly_bytes: self.rhythm.expected_monthly_bytes(),
+            expected_monthly_bytes: expected,
             max_upload_bytes_per_s: self.settings.max_upload_bytes_per_s.map(NonZeroU64::get),
-            max_monthly_bytes: self.settings.max_monthly_bytes,
+            max_monthly_bytes: self.settings.budget.map(|budget| budget.cap_bytes),
+            affordable_hours_a_day: expected.and_then(|bytes| self.account.hours_a_day(Account::today(), bytes)),
             ..self.present.traffic
         };
         if self.settings.keeps_status {
@@ -483,13 +492,13 @@ impl Watcher {
     /// What is to be written once the sockets are closed.
     pub(crate) fn last_paperwork(&mut self, cause: Option<&StopError>) -> Paperwork {
         Arc::make_mut(&mut self.ledger).ending = cause.map(ToString::to_string);
-        let Settings { keeps_status, max_monthly_bytes, .. } = self.settings;
+        let Settings { keeps_status, budget, .. } = self.settings;
         Paperwork {
             folder: self.folder.clone(),
             ledger: keeps_status.then(|| self.ledger.clone()),
             // The driver writes them as it leaves.
             passes: None,
-            usage: (keeps_status || max_monthly_bytes.is_some()).then(|| self.account.usage()),
+            usage: (keeps_status || budget.is_some()).then(|| self.account.usage()),
             usage_failed: self.usage_failed.clone(),
             last_epoch: self.board.backing().announced().map(|seal| seal.epoch.0),
             is_run_closed: self.is_run_closed,
