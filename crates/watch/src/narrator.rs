@@ -7,7 +7,7 @@ use std::time::Duration;
 use swarmstep_node::Status;
 use swarmstep_node::status::{CatchUp, Phase, Warning};
 
-use crate::words::{bytes, count, harmless, hours_a_day, seconds};
+use crate::words::{bytes, count, harmless, hours_a_day};
 
 /// Lines that stand in for a progress bar come no more often than this.
 const GAP: Duration = Duration::from_secs(5);

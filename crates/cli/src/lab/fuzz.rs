@@ -36,7 +36,7 @@ pub struct Fuzz {
     /// Give every seed these features: overtaking, punching, one-state, codec, muon, trellis, local-steps, undialable-keepers,
     /// open, attackers, amendments, rival-amendments, steward, old-version,
     /// several-groups, short-uplinks, wrong-steps, empty-folders, old-disks, full-disks, failed-reads, hung-disks,
-    /// broken-pairs. Otherwise each seed draws its own, but for the last two
+    /// broken-pairs, caps. Otherwise each seed draws its own, but for the last three
     #[arg(long, value_name = "FEATURE,..", value_delimiter = ',', value_parser = feature)]
     add: Vec<Feature>,
     /// Give no seed these features. Those with several groups take most of the time

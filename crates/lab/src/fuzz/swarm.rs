@@ -89,6 +89,7 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
         staleness: rng.random_range(0..=1),
         steward: true,
         open: false,
+        go_on_alone: false,
     };
     let mut scenario = Scenario {
         seed,

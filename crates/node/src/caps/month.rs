@@ -235,7 +235,8 @@ mod tests {
     fn a_stay_overdraws_its_day_until_it_has_moved_twice_what_it_took_to_join() {
         let (meter, today) = (Meter::new(None), date(2027, 4, 1));
         let budget = Budget { cap_bytes: 300_000_000, is_spread: true };
-        let mut account = Account::open((Usage::new(today, 0), today), Some(budget), meter.clone(), 20_000_000).unwrap();
+        let mut account =
+            Account::open((Usage::new(today, 0), today), Some(budget), meter.clone(), 20_000_000).unwrap();
         meter.count_received(21_000_000);
         account.on_caught_up();
         meter.count_received(20_000_000);
