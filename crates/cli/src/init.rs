@@ -1,9 +1,10 @@
 //! `swarmstep init`: makes a run, and tells its organiser what it will cost and what to do next.
 
 mod costs;
+mod group;
 mod rendezvous;
 
-use std::io::{self, Write};
+use std::io::{self, BufRead, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -31,13 +32,19 @@ pub struct Command {
 
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let founded = init(&self.file, &self.dir, &self.peers, || rendezvous::is_wanted(&self.peers))?;
+        let founded = init(&self.file, &self.dir, &self.peers, || rendezvous::is_wanted(&self.peers), group::describe)?;
         let mut out = io::stdout().lock();
         describe(&mut out, &founded)?;
         costs::describe(&mut out, &founded.charter, &founded.volunteers, founded.is_fine_tuning)?;
+        group::advise(&mut out, founded.group)?;
         advise(&mut out, &founded, &self.dir, self.peers.first())?;
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// The input, if somebody is at a terminal to see a question and answer it.
+fn person() -> Option<impl BufRead> {
+    (io::stdin().is_terminal() && io::stderr().is_terminal()).then(|| io::stdin().lock())
 }
 
 fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {

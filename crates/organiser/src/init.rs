@@ -12,7 +12,7 @@ use swarmstep_protocol::Charter;
 use swarmstep_tensor::{StepsBefore, checkpoint};
 
 use crate::office::{FIRST_PEER_FOLDER, KEY_FILE, OWN_NAME, Office, OfficeError};
-use crate::{Recipe, RecipeError, Volunteers};
+use crate::{Group, Recipe, RecipeError, Volunteers};
 
 /// A run that is ready to be started.
 #[derive(Debug)]
@@ -33,6 +33,8 @@ pub struct Founded {
     pub guessed_roles: usize,
     /// See [`Recipe::volunteers`].
     pub volunteers: Volunteers,
+    /// What the organiser has said of those who will take part.
+    pub group: Group,
     /// The organiser's secret key. No peer needs it.
     pub key_file: PathBuf,
     /// The folder of the first voter, with the charter, an invitation and the first weights. It works on any machine,
@@ -60,12 +62,13 @@ pub enum InitError {
 
 /// Makes in `folder` the run that the TOML file `recipe` describes. Its invitations will name `peers`, unless told
 /// otherwise. If the file or its weights are refused, nothing is written. `wants_dht` is asked if the file has no
-/// `rendezvous`. If an earlier call has made the key and not the first peer's folder, this finishes that run.
+/// `rendezvous`, and then `describes` if it does not say how many `members` there are. If an earlier call has made the key and not the first peer's folder, this finishes that run.
 pub fn init(
     recipe: &Path,
     folder: &Path,
     peers: &[Place],
     wants_dht: impl FnOnce() -> bool,
+    describes: impl FnOnce(Group) -> Group,
 ) -> Result<Founded, InitError> {
     let (key_file, first_peer) = (folder.join(KEY_FILE), folder.join(FIRST_PEER_FOLDER));
     // It gets its name last, so no peer is started from half a folder.
@@ -81,6 +84,7 @@ pub fn init(
     let Recipe {
         mut charter,
         rendezvous,
+        group,
         initial_state,
         resumed,
         schedule_reached,
@@ -92,9 +96,16 @@ pub fn init(
     } = Recipe::load(recipe, seed)?;
     let begun = was_interrupted.then(|| Office::open(folder)).transpose()?;
     charter.founder = founder;
-    charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
     let answered = begun.as_ref().map(|office| office.charter().charter().clauses.rendezvous);
     charter.clauses.rendezvous = rendezvous.or(answered).unwrap_or_else(wants_dht);
+    let group = match &begun {
+        Some(office) => group.or_as_in(office.charter().charter()),
+        None if group.members.is_none() => describes(group),
+        None => group,
+    };
+    group.apply_to(&mut charter);
+    let volunteers =
+        Volunteers { trainers: volunteers.trainers.or(group.members.filter(|_| group.is_club())), ..volunteers };
     let charter = Arc::new(charter);
     let office = match begun {
         Some(office) if may_finish(&office, &charter, peers)? => office,
@@ -118,6 +129,7 @@ pub fn init(
         is_fine_tuning,
         guessed_roles,
         volunteers,
+        group,
         key_file,
         first_peer,
         starts_in_place,

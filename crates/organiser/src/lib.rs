@@ -4,6 +4,7 @@
 mod choice;
 mod estimate;
 mod export;
+mod group;
 mod in_force;
 mod init;
 pub mod office;
@@ -17,6 +18,7 @@ pub use choice::{
 };
 pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, inner_bytes, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};
+pub use group::Group;
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, JobChecker, JobPreparer, Recipe, RecipeError, prepare_jobs_with};
 pub use replaced_job::{Job, PartChecker, ReplaceError, check_job_parts_with};

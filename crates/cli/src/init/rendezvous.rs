@@ -1,6 +1,6 @@
 //! Asks the organiser whether the run is to use the public DHT, if its file does not say.
 
-use std::io::{self, BufRead, IsTerminal, Write};
+use std::io::{self, BufRead, Write};
 
 use swarmstep_node::trust::Place;
 use swarmstep_protocol::Scope;
@@ -13,8 +13,7 @@ This cannot be changed later. `rendezvous = true` or `false` in the run's file a
 
 /// Only a person at a terminal can say yes.
 pub fn is_wanted(peers: &[Place]) -> bool {
-    let person = (io::stdin().is_terminal() && io::stderr().is_terminal()).then(|| io::stdin().lock());
-    ask(peers, person, io::stderr()).unwrap_or(false)
+    ask(peers, super::person(), io::stderr()).unwrap_or(false)
 }
 
 fn ask(peers: &[Place], person: Option<impl BufRead>, mut out: impl Write) -> io::Result<bool> {

@@ -90,6 +90,7 @@ pub(super) struct Group {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct VolunteersTable {
+    members: Option<Spanned<u32>>,
     monthly_gb: Option<Spanned<f64>>,
     samples_per_s: Option<Spanned<f64>>,
     trainers: Option<Spanned<u32>>,
@@ -97,6 +98,10 @@ pub(super) struct VolunteersTable {
 }
 
 impl VolunteersTable {
+    pub fn members(&self) -> Result<Option<u64>, Mistake> {
+        Ok(checked(self.members.as_ref(), "members", "at least 1", |&count| count > 0)?.map(u64::from))
+    }
+
     pub fn resolve(&self) -> Result<Volunteers, Mistake> {
         let (rule, holds) = ("between 0.001 and 1e9", |value: &f64| (1e-3..=1e9).contains(value));
         let is_part_of_day = |hours: &f64| (0.1..=24.0).contains(hours);
