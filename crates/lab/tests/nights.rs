@@ -309,3 +309,19 @@ fn twenty_restarted_voters_of_a_large_swarm_let_everybody_train_and_nineteen_do_
         assert_eq!(saves_since(&played, 60), trains);
     }
 }
+
+#[test]
+fn a_peer_that_fetches_a_large_state_from_a_slow_uplink_says_so() {
+    let text = "seed = 1
+        duration_s = 200
+        run = { target_samples = 600, padding_mb = 100, codec = 'int8', checkpoint_every = 2 }
+        class = [{ name = 'server', count = 1, samples_per_s = 6, up_mbit = 10 },
+                 { name = 'ada', count = 0, spare = 1, samples_per_s = 6, down_mbit = 10 }]
+        event = [{ at_s = 5, do = 'join', class = 'ada' }]";
+    let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
+    let at_s =
+        |is_it: fn(&Entry) -> bool| played.lines.iter().find(|it| is_of(it, "ada") && is_it(&it.entry)).unwrap().t;
+    let came_s = at_s(|it| *it == Entry::Online);
+    assert!(at_s(|it| *it == Entry::Waiting { wait: Some(Wait::Download) }) - came_s < 25.0);
+    assert!(at_s(|it| matches!(it, Entry::CaughtUp { .. })) - came_s > 60.0);
+}

@@ -73,7 +73,10 @@ impl Narrator {
             )
         });
         let new = lasting.filter(|warning| self.warned.insert(discriminant(warning), now).is_none());
-        lines.extend(new.map(|warning| format!("Warning: {warning}.")));
+        lines.extend(new.map(|warning| match (warning, &status.away) {
+            (Warning::NotBacked { .. }, Some(away)) => format!("Warning: {warning}. Away: {}.", harmless(away)),
+            _ => format!("Warning: {warning}."),
+        }));
         lines
     }
 

@@ -50,7 +50,8 @@ impl fmt::Display for Summary<'_> {
             let label = if place == 0 { "most from" } else { "" };
             row(label, format!("{name}, {}", count(contributor.samples, "sample")))?;
         }
-        status.warnings.iter().try_for_each(|warning| row("warning", warning.to_string()))
+        status.warnings.iter().try_for_each(|warning| row("warning", warning.to_string()))?;
+        status.away.iter().try_for_each(|names| row("away", harmless(names)))
     }
 }
 

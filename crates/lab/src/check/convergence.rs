@@ -205,6 +205,7 @@ impl<'a> Swarm<'a> {
             }
             Entry::Offline { how } => peer.exit = Some(how),
             Entry::Waiting { wait } => {
+                let wait = wait.filter(Wait::may_excuse);
                 let ended = peer.wait.filter(|&ended| !is_last_step(ended) || peer.just_waited_for(line.t).is_none());
                 (peer.wait, peer.waited) = (wait, ended.map(|ended| (ended, line.t)).or(peer.waited));
                 peer.guest_since_s = peer.guest_since_s.or((wait == Some(Wait::Seat)).then_some(line.t));
@@ -237,7 +238,7 @@ impl<'a> Swarm<'a> {
         let is_running = |name: &&Name| self.peers[name].running_at().is_some() && self.peers[name].can_mark(t);
         match wait {
             // No lab event raises a mark above what was sealed, and only a disk that hangs keeps a file from being read twice.
-            Wait::Mark => false,
+            Wait::Mark | Wait::Download => false,
             Wait::Disk => {
                 let waiting = || members.iter().map(|name| &self.peers[name]).filter(|peer| peer.wait == Some(wait));
                 waiting().next().is_some() && waiting().all(|peer| peer.writes.hang())

@@ -43,7 +43,7 @@ impl Peer {
             Entry::Offline { .. } => {
                 (self.is_awake, self.has_answered, self.is_waiting, self.offers) = Default::default();
             }
-            Entry::Waiting { wait } => self.is_waiting = wait.is_some(),
+            Entry::Waiting { wait } => self.is_waiting = wait.is_some_and(|wait| wait.may_excuse()),
             Entry::Cut { .. } => self.faults += 1,
             Entry::Healed { .. } => self.faults -= 1,
             Entry::Disturbed { on, .. } | Entry::DiskFull { on } => self.faults += if on { 1 } else { -1 },

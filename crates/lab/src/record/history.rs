@@ -184,7 +184,7 @@ impl<'a> History<'a> {
                     last_seals.entry(peer).or_insert((seal, true)).0 = seal;
                     waiting.remove(peer);
                 }
-                Entry::Waiting { wait: Some(_) } => _ = waiting.insert(peer),
+                Entry::Waiting { wait: Some(wait) } if wait.may_excuse() => _ = waiting.insert(peer),
                 Entry::Online | Entry::Offline { .. } => {
                     let stays = matches!(line.entry, Entry::Online | Entry::Offline { how: Exit::End });
                     last_seals.entry(peer).and_modify(|(_, is_online)| *is_online = stays);

@@ -210,6 +210,8 @@ pub enum Wait {
     NewerState,
     /// The voters who are away, for a minute.
     Voters,
+    /// A state that is on its way.
+    Download,
     /// A roster that lists it.
     Seat,
     /// An anchor of a running round that lists it and a quorum.
@@ -222,6 +224,13 @@ pub enum Wait {
     Mark,
     /// Any trusted peer, since it is a stranger in an open run.
     Trusted,
+}
+
+impl Wait {
+    /// Whether it could excuse a peer. One that says only that it is fetching is held to the promises as if it said nothing.
+    pub fn may_excuse(&self) -> bool {
+        *self != Self::Download
+    }
 }
 
 impl fmt::Display for Wait {

@@ -158,6 +158,7 @@ fn waiting(wait: protocol::Wait) -> Wait {
         protocol::Wait::Backed { .. } => Wait::Backed,
         protocol::Wait::NewerState { .. } => Wait::NewerState,
         protocol::Wait::Voters { .. } => Wait::Voters,
+        protocol::Wait::Download { .. } => Wait::Download,
         protocol::Wait::Seat => Wait::Seat,
         protocol::Wait::Votes => Wait::Votes,
         protocol::Wait::Trusted => Wait::Trusted,

@@ -100,6 +100,8 @@ impl Board {
         let drops = present.batches_dropped + *self.trainers_drops();
         let reasons = DropReason::ALL.into_iter().filter(|&reason| drops[reason] > 0);
         let cap = present.traffic.max_monthly_bytes.filter(|_| present.is_sole_server).map(|_| Warning::CappedServer);
+        let is_unbacked = present.warnings.iter().any(|it| matches!(it, Some(Warning::NotBacked { .. })));
+        let away = self.awaited().list().filter(|_| is_unbacked);
         Status {
             phase: present.phase,
             trains: present.trains,
@@ -108,6 +110,7 @@ impl Board {
             backed_epoch,
             waiting: present.waits_for.map(|wait| self.awaited().explain(wait)),
             waits_for: present.waits_for,
+            away,
             swarm_epoch: present.swarm_epoch.max(past.swarm_epoch),
             epochs_discarded: present.epochs_discarded,
             batches_dropped: drops.total(),

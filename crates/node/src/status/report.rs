@@ -37,6 +37,8 @@ pub struct Status {
     pub waiting: Option<String>,
     /// The same, for programs.
     pub waits_for: Option<Wait>,
+    /// The voters who are away, by name, while it trains on and nothing is saved for want of them.
+    pub away: Option<String>,
     /// The newest epoch that it knows the swarm to have sealed. This is not its own, and may go down.
     pub swarm_epoch: u64,
     /// How many epochs it has given up since it started, as their branches lost.

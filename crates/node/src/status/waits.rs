@@ -77,6 +77,11 @@ pub enum Wait {
         /// How many.
         away: u32,
     },
+    /// It has just started, and a state or the updates that lead to it are long in coming.
+    Download {
+        /// That state's.
+        epoch: u64,
+    },
     /// It has caught up with a running round, and tells no epoch until the next roster lists it or an anchor names its nonce.
     Seat,
     /// Enough voters are in reach, but have yet to say where the run goes on from.
@@ -106,7 +111,8 @@ impl Wait {
         if snapshot.awaits_claim && snapshot.is_held_back {
             return Some(Self::Claim { is_own: true, goes_on });
         }
-        let Some(wait) = snapshot.assurance.waits else {
+        // What it waited for before it began to fetch may have come since.
+        let Some(wait) = peer.awaits_download().or(snapshot.assurance.waits) else {
             let wait = match snapshot.round {
                 Some(round) => round.seated.then_some(Self::Votes),
                 None => (!peer.is_only_voter()).then_some(Self::Swarm),
@@ -123,6 +129,7 @@ impl Wait {
             protocol::Wait::Backed { epoch } => Self::Backed { epoch: epoch.0 },
             protocol::Wait::NewerState { epoch } => Self::NewerState { epoch: epoch.0 },
             protocol::Wait::Voters { away } => Self::Voters { away },
+            protocol::Wait::Download { epoch } => Self::Download { epoch: epoch.0 },
             protocol::Wait::Seat => Self::Seat,
             protocol::Wait::Votes => Self::Votes,
             protocol::Wait::Trusted => Self::Trusted,
@@ -161,12 +168,17 @@ impl Awaited {
         Self { names: BTreeSet::from_iter(named.into_iter().flatten()).into_iter().collect(), unnamed: unnamed.len() }
     }
 
-    /// A wait's sentence, followed by who is away.
+    /// A wait's sentence, followed by who is away, or who sends what it is fetching.
     pub(super) fn explain(&self, wait: Wait) -> String {
+        let label = if matches!(wait, Wait::Download { .. }) { "From" } else { "Away" };
+        self.list().map_or(wait.to_string(), |names| format!("{wait}. {label}: {names}"))
+    }
+
+    pub(super) fn list(&self) -> Option<String> {
         match (self.names.join(", "), self.unnamed) {
-            (names, _) if names.is_empty() => wait.to_string(),
-            (names, 0) => format!("{wait}. Away: {names}"),
-            (names, unnamed) => format!("{wait}. Away: {names}, and {unnamed} more"),
+            (names, _) if names.is_empty() => None,
+            (names, 0) => Some(names),
+            (names, unnamed) => Some(format!("{names}, and {unnamed} more")),
         }
     }
 }
@@ -240,6 +252,11 @@ impl fmt::Display for Wait {
                 f,
                 "waiting for the voters who are away ({away}), as they may know more of the run than the disks in reach: \
                  start the peers that were online last. Within 40 s the run goes on without them"
+            ),
+            Self::Download { epoch } => write!(
+                f,
+                "waiting for the download of epoch {epoch}, which goes as fast as its senders can upload: leave this \
+                 peer running"
             ),
             Self::Seat => f.write_str(
                 "waiting for a seat in the next round: after a start, this peer tells no epoch until a quorum has \

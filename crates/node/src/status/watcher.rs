@@ -297,7 +297,9 @@ impl Watcher {
         let wait = self.waits.look(now, Wait::of(peer, snapshot, &self.charter), snapshot.is_held_back);
         let name = |peer: &PeerKey| self.admission.volunteer_of(peer).map(|volunteer| volunteer.name.to_string());
         // Between two waits the last one is still shown.
-        if snapshot.assurance.waits.is_some() || wait.is_none() {
+        if matches!(wait, Some(Wait::Download { .. })) {
+            *self.board.awaited() = Awaited::of(peer.donors().iter().map(name));
+        } else if snapshot.assurance.waits.is_some() || matches!(wait, None | Some(Wait::Swarm)) {
             *self.board.awaited() = Awaited::of(peer.awaited().iter().map(name));
         }
         let before = std::mem::replace(&mut self.present.waits_for, wait);
@@ -326,7 +328,8 @@ impl Watcher {
     fn describe(&mut self, now: Time, peer: &Snapshot, voters: &Voters) {
         let rests = self.board.trainer_rests.load(Relaxed);
         self.rested_at = rests.then_some(peer.tip.closed).or(self.rested_at);
-        let phase = phase(peer, self.settings.trains && !rests, self.present.waits_for.is_some());
+        let waits = self.present.waits_for.is_some_and(|wait| !matches!(wait, Wait::Download { .. }));
+        let phase = phase(peer, self.settings.trains && !rests, waits);
         let lacking = peer.download.chunks - peer.download.verified_chunks;
         self.download_chunks =
             if phase == Phase::CatchingUp { self.download_chunks.max(peer.download.chunks) } else { 0 };

@@ -130,7 +130,7 @@ impl Peer {
         let is_cleared = has_quorum || had_quorum || is_named || self.is_confirmed();
         let waits = self.hold_first_answer(is_cleared, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
-        let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
+        let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits).or_else(|| self.awaits_download());
         let waits = if self.lacks_trusted_peer() { Some(Wait::Trusted) } else { waits };
         let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
@@ -152,6 +152,13 @@ impl Peer {
     fn lacks_trusted_peer(&self) -> bool {
         let (cx, is_there) = (&self.cx, |peer| self.cx.silence_of(peer) < SILENCE && self.cx.trusts(peer));
         cx.stranger.is_some() && self.turnout().is_none() && !cx.heard_lately().any(is_there)
+    }
+
+    /// A short download is no wait to speak of.
+    pub fn awaits_download(&self) -> Option<Wait> {
+        let is_late = !self.replica.has_announced() && self.cx.since(self.started_at) >= START_GRACE;
+        let is_fetching = is_late && !self.replica.is_ready() && self.exchange.donors().next().is_some();
+        is_fetching.then_some(Wait::Download { epoch: self.replica.tip().epoch })
     }
 
     /// Whether voters who meet every quorum have confirmed the state with which it would first answer.
@@ -313,13 +320,20 @@ impl Peer {
             && self.round.as_ref().is_some_and(|round| may_fork(&round.plan))
     }
 
-    /// The absent peers whose return could end its wait.
+    /// The peers that have some of what it is fetching.
+    pub fn donors(&self) -> BTreeSet<PeerKey> {
+        self.exchange.donors().map(|donor| donor.key).collect()
+    }
+
+    /// The absent peers whose return could end its wait, or let it save again.
     pub fn awaited(&self) -> Vec<PeerKey> {
         let (log, tip) = (&self.cx.anchors, self.replica.tip());
+        let voters = || BTreeSet::from_iter(log.voters().list().iter().map(|voter| &voter.peer));
         let candidates = match self.replica.assurance.waits {
-            Some(Wait::Quorum { .. } | Wait::Voters { .. } | Wait::Unanchored { .. } | Wait::Trusted) => {
-                BTreeSet::from_iter(log.voters().list().iter().map(|voter| &voter.peer))
+            Some(Wait::Quorum { .. } | Wait::Voters { .. } | Wait::Unanchored { .. } | Wait::Votes | Wait::Trusted) => {
+                voters()
             }
+            None if !self.replica.assurance.has_quorum => voters(),
             Some(Wait::State { .. } | Wait::Backed { .. } | Wait::NewerState { .. }) => log.keepers(tip).collect(),
             _ => BTreeSet::new(),
         };

@@ -220,10 +220,10 @@ impl Plan {
         self.info(seat).is_server() || self.is_hub(seat)
     }
 
-    /// Whether a member of this group can be dialled, and has no monthly cap.
+    /// Whether this group has a server with no monthly cap.
     pub(crate) fn has_uncapped_server(&self, group: u32) -> bool {
         let mut members = self.groups[group as usize].seats.iter().map(|&seat| self.info(seat));
-        members.any(|info| info.contact.address.is_some() && !info.is_capped)
+        members.any(|info| info.is_server() && !info.is_capped)
     }
 
     /// The least uplink that counts as strong in a group: half of the best that all its members can reach.

@@ -101,6 +101,11 @@ pub enum Wait {
         /// How many are away.
         away: u32,
     },
+    /// It has just started, and has long been fetching a state or the updates that lead to it.
+    Download {
+        /// That state's.
+        epoch: Epoch,
+    },
     /// It has just started, and is a guest of a running round, or has yet to apply the seal that seats it. Only an anchor
     /// that names its nonce, or a round that lists it, proves anything.
     Seat,

@@ -135,6 +135,12 @@ impl Blob {
         self.neighbours.get(&peer).map_or_else(Default::default, |neighbour| neighbour.uplink)
     }
 
+    /// The neighbours that have a chunk that is missing here.
+    pub fn sources(&self) -> impl Iterator<Item = PeerId> {
+        let has_more = |neighbour: &&Neighbour| neighbour.has.as_ref().is_some_and(|has| has.exceeds(&self.have));
+        self.neighbours.values().filter(has_more).map(|neighbour| neighbour.contact.id)
+    }
+
     /// Whether any neighbour of this kind has a chunk that is missing here.
     pub(super) fn has_source(&self, kind: impl Fn(&Neighbour) -> bool) -> bool {
         let mut offers = self.neighbours.values().filter(|other| kind(other)).filter_map(|other| other.has.as_ref());

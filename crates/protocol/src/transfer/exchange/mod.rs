@@ -106,6 +106,11 @@ impl Exchange {
         self.blobs.iter().filter(|(root, blob)| blob.whole.is_none() && blob.is_named() && self.kept.contains(root))
     }
 
+    /// Those who have any of that.
+    pub fn donors(&self) -> impl Iterator<Item = PeerId> {
+        self.missing().flat_map(|(_, blob)| blob.sources())
+    }
+
     /// Does without some chunks of `root`, until it is next wanted.
     pub fn skip(&mut self, cx: &Context, root: Hash, chunks: impl IntoIterator<Item = u32>) {
         if let Some(blob) = self.blobs.get_mut(&root) {
