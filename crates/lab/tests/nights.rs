@@ -313,11 +313,11 @@ fn twenty_restarted_voters_of_a_large_swarm_let_everybody_train_and_nineteen_do_
 #[test]
 fn a_peer_that_fetches_a_large_state_from_a_slow_uplink_says_so() {
     let text = "seed = 1
-        duration_s = 200
-        run = { target_samples = 600, padding_mb = 100, codec = 'int8', checkpoint_every = 2 }
+        duration_s = 700
+        run = { target_samples = 300, padding_mb = 100, codec = 'int8', checkpoint_every = 2 }
         class = [{ name = 'server', count = 1, samples_per_s = 6, up_mbit = 10 },
                  { name = 'ada', count = 0, spare = 1, samples_per_s = 6, down_mbit = 10 }]
-        event = [{ at_s = 5, do = 'join', class = 'ada' }]";
+        event = [{ at_s = 300, do = 'join', class = 'ada' }]";
     let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
     let at_s =
         |is_it: fn(&Entry) -> bool| played.lines.iter().find(|it| is_of(it, "ada") && is_it(&it.entry)).unwrap().t;

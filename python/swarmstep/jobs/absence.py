@@ -1,4 +1,4 @@
-"""Takes a volunteer's peer out of the run outside its hours, in a long pause and at its cap, and says when to return."""
+"""Takes a peer out of the run outside its hours, in a long pause and at its cap, and says when it is to return."""
 
 import json
 import threading
