@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use crate::admission::Admission;
 use crate::driver::Driver;
 use crate::net::evaluations::Evaluation;
+use crate::net::shortages::Shortage;
 use crate::status::{Board, DropReason};
 use crate::turns::Turns;
 use crate::{Config, Counters, Observer, RowDigests, StartError, Status, StopError, Trainer, join};
@@ -108,7 +109,14 @@ impl Handle {
 
     /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.
     pub fn status(&self) -> Status {
-        Status { cpu: self.counters.cpu(), ..self.board.status() }
+        let mut status = Status { cpu: self.counters.cpu(), ..self.board.status() };
+        status.warnings.extend(self.admission.shortages.warning().filter(|_| status.phase.is_live()));
+        status
+    }
+
+    /// Says what data the trainer cannot get for now, so that every peer's status shows it.
+    pub fn report_shortage(&self, shortage: Option<Shortage>) {
+        self.admission.shortages.report(shortage);
     }
 
     /// Says whether the trainer computes nothing for now, as when it is paused, so that the status does not blame it.

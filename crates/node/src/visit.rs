@@ -24,6 +24,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 pub use self::amendments::KnownAmendments;
 pub use self::follow::Next;
+pub use self::job_texts::amended_in;
 use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::disk::{self, Addresses, Dossier, FolderError};

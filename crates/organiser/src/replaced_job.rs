@@ -1,12 +1,14 @@
-//! A run's job with another script, or other sources for its shards, than its charter has.
+//! A run's job with another script, other sources for its shards, or more data, than its charter has.
 //!
 //! python/swarmstep/jobs/description.py has the form of a job.
 
 use std::path::Path;
 use std::sync::OnceLock;
 
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
-use swarmstep_protocol::{Charter, JobText};
+use swarmstep_protocol::{AddedData, Charter, JobText};
+use swarmstep_tensor::Hash;
 
 const SCRIPT: &str = "/script/text";
 const SOURCES: &str = "/language_model/sources";
@@ -29,7 +31,9 @@ pub enum ReplaceError {
         "this run's job is no script, and cannot become one: give --script only for a run that has `script` under [job]"
     )]
     NoScript,
-    #[error("this run's job reads no shards: give --sources only for a run that has `shards` under [job]")]
+    #[error(
+        "this run's job reads no shards: give --sources or --add-data only for a run that has `shards` under [job]"
+    )]
     NoSources,
     #[error("that takes the swarmstep command that comes with the Python package, which checks it")]
     NeedsPython,
@@ -86,13 +90,22 @@ impl Job {
     /// The text that gives it the script in this file.
     pub fn text_for_script(&self, path: &Path) -> Result<JobText, ReplaceError> {
         self.script().ok_or(ReplaceError::NoScript)?;
-        checked(&json!({ "script": path.to_string_lossy() }))
+        bounded(&answer(&json!({ "script": path.to_string_lossy() }))?)
     }
 
     /// The text that gives it these sources.
     pub fn text_for_sources(&self, sources: &[String]) -> Result<JobText, ReplaceError> {
         self.has_sources().then_some(()).ok_or(ReplaceError::NoSources)?;
-        checked(&json!({ "sources": sources, "job": self.description() }))
+        bounded(&answer(&json!({ "sources": sources, "job": self.description() }))?)
+    }
+
+    /// The shards in this folder as one more data set, which has yet to get its number, and the text of their sources.
+    pub fn added_data(&self, folder: &Path, sources: &[String]) -> Result<(AddedData, JobText), ReplaceError> {
+        self.has_sources().then_some(()).ok_or(ReplaceError::NoSources)?;
+        let request = json!({ "added": folder.to_string_lossy(), "sources": sources, "job": self.description() });
+        let (rows, index, sources) = answer::<(u64, [u8; 32], Value)>(&request)?;
+        let text = bounded(&sources)?;
+        Ok((AddedData { set: 0, rows, index: Hash(index), sources: text.digest() }, text))
     }
 
     /// Whether its script seems to run its own backward pass for an `Optimizer`, as releases before version 3003 had it.
@@ -112,10 +125,14 @@ fn text_of(part: &Value) -> Option<JobText> {
     Some(JobText(items.iter().map(|it| Some(format!("{}\n", it.as_str()?))).collect::<Option<String>>()?.into()))
 }
 
-fn checked(request: &Value) -> Result<JobText, ReplaceError> {
+fn answer<T: DeserializeOwned>(request: &Value) -> Result<T, ReplaceError> {
     let answer =
         CHECKER.get().ok_or(ReplaceError::NeedsPython)?(&request.to_string()).map_err(ReplaceError::Refused)?;
-    let text = serde_json::from_str(&answer).ok().as_ref().and_then(text_of).ok_or(ReplaceError::Refused(answer))?;
+    serde_json::from_str(&answer).map_err(|_| ReplaceError::Refused(answer))
+}
+
+fn bounded(part: &Value) -> Result<JobText, ReplaceError> {
+    let text = text_of(part).ok_or_else(|| ReplaceError::Refused(part.to_string()))?;
     Some(text).filter(|it| it.0.len() <= JobText::MAX_BYTES).ok_or(ReplaceError::TooLong)
 }
 

@@ -53,8 +53,8 @@ pub use crate::types::anchor::{
 pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use crate::types::charter::uploads::Encoding;
 pub use crate::types::charter::{
-    Amended, Amendment, AmendmentError, Amendments, Change, Charter, Clauses, Halt, JobText, MAX_AMENDMENTS, Settings,
-    Shape, Staleness,
+    AddedData, Amended, Amendment, AmendmentError, Amendments, Change, Charter, Clauses, Halt, JobText, MAX_AMENDMENTS,
+    MAX_DATA_SETS, Mixture, Settings, Shape, Staleness, Weights,
 };
 pub use crate::types::contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
 pub use crate::types::ids::{

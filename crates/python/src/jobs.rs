@@ -8,10 +8,10 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use serde_json::json;
 use swarmstep::{Given, Limits};
-use swarmstep_node::visit::Visit;
+use swarmstep_node::visit::{Visit, amended_in};
 use swarmstep_node::{Config, MonthlyCap, Node, disk, find_invitation, look_up};
 use swarmstep_organiser::{Estimate, Job, USUAL_OWNERS, inner_bytes, memory_bytes};
-use swarmstep_protocol::{Change, Charter, JobText};
+use swarmstep_protocol::{Change, Charter, JobText, MAX_DATA_SETS, Settings};
 use swarmstep_tensor::{Codec, Hash};
 
 use crate::{describe, errors, patience};
@@ -116,6 +116,39 @@ fn ask_swarm(config: &Config, charter: &Charter, named: Option<&str>) -> Option<
         None => settings[0].job,
     };
     Some(Amended { costliest, job: digest.map(|it| (it, visit.job_text(it, TEXT_PATIENCE).ok().flatten())) })
+}
+
+/// As JSON, each data set of the job as the peer in `folder` knows it, or nothing if the run has no amendments. Sources
+/// that are set for a later epoch count too, since without them that epoch may never come.
+#[pyfunction]
+pub fn data_sets(py: Python<'_>, folder: PathBuf) -> PyResult<String> {
+    let (epoch, amendments, texts) = py.detach(|| amended_in(&folder));
+    let list = amendments.list();
+    let is_of_data = list.iter().any(|it| matches!(it.change, Change::Job(_) | Change::Data(_)));
+    let Some(charter) = is_of_data.then(|| disk::read_charter(&folder).ok()).flatten().flatten() else {
+        return Ok("[]".into());
+    };
+    let soon = Settings::under(&charter, list, |at| (list[at].from <= epoch.next().next()).then_some(0));
+    let last = Settings::under(&charter, list, |_| Some(0));
+    let text = |digest| texts.iter().find(|it| it.digest() == digest).cloned();
+    let describe = |set: usize| {
+        let sources_in = |settings: &Settings| match set {
+            0 => settings.job.map_or_else(|| Job::of(&charter).text(), text),
+            _ => text(settings.added[set]?.sources),
+        };
+        let sources = String::from_iter([&soon, &last].into_iter().filter_map(sources_in).map(|it| it.0.to_string()));
+        // A batch may have been drawn from one that has since been withdrawn.
+        let added = list.iter().find_map(|it| match it.change {
+            Change::Data(added) if usize::from(added.set) == set => Some(added),
+            _ => None,
+        });
+        json!({
+            "index": added.map(|it| it.index.to_string()),
+            "sources": Vec::from_iter(sources.lines()),
+            "is_drawn": soon.weights[set] > 0 && (set == 0 || soon.added[set].is_some()),
+        })
+    };
+    Ok(json!(Vec::from_iter((0..MAX_DATA_SETS).map(describe))).to_string())
 }
 
 /// Has the folder remember what was given. Gives whether it does, and the cache's size if one was ever set.

@@ -74,7 +74,8 @@ mod _core {
     use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
     use crate::jobs::{
-        cap_renews, default_folder, keep_limits, note_absence, parse_cap, preview, replace_file, status_of, sync_name,
+        cap_renews, data_sets, default_folder, keep_limits, note_absence, parse_cap, preview, replace_file, status_of,
+        sync_name,
     };
     #[pymodule_export]
     use crate::node::PyNode;

@@ -325,6 +325,12 @@ impl PyNode {
         self.life().map(|life| life.handle.set_resting(rests))
     }
 
+    /// Says which data set the loop cannot get for now, and whether it waits for that.
+    fn report_shortage(&self, shortage: Option<(u8, bool)>) -> PyResult<()> {
+        let shortage = shortage.map(|(data_set, waits)| swarmstep_node::Shortage { waits, data_set });
+        self.life().map(|life| life.handle.report_shortage(shortage))
+    }
+
     /// Counts a batch that the loop has dropped. `reason` is as a status spells it.
     fn count_dropped(&self, reason: &str) -> PyResult<()> {
         let reason = serde_json::from_value(reason.into()).map_err(bad_value)?;

@@ -26,7 +26,7 @@ _BETWEEN_WARNINGS_S = 60
 
 
 @dataclass
-class _Backoff:
+class Backoff:
     """A wait that doubles with each failure in a row."""
 
     free_failures: int = 0
@@ -56,9 +56,9 @@ class Shards:
         self._index, self._sources, self._folder, self._limit_bytes = index, sources, folder, limit_bytes
         self._names = set(map(shard_name, index.hashes))
         self._shard = functools.lru_cache(_SHARDS_IN_MEMORY)(self._load)
-        self._failing_shards = defaultdict[int, _Backoff](_Backoff)
-        self._failing_servers = defaultdict[str, _Backoff](lambda: _Backoff(_FREE_FAILURES_OF_A_SERVER))
-        self._probes = _Backoff(_FREE_FAILURES_OF_A_SERVER)
+        self._failing_shards = defaultdict[int, Backoff](Backoff)
+        self._failing_servers = defaultdict[str, Backoff](lambda: Backoff(_FREE_FAILURES_OF_A_SERVER))
+        self._probes = Backoff(_FREE_FAILURES_OF_A_SERVER)
         # Until when each server has asked to be left alone.
         self._busy_until = defaultdict[str, float](float)
         # What last went wrong with each source.
@@ -114,7 +114,7 @@ class Shards:
         except Unavailable:
             self._probes.fail()
             return False
-        self._probes = _Backoff(_FREE_FAILURES_OF_A_SERVER)
+        self._probes = Backoff(_FREE_FAILURES_OF_A_SERVER)
         return True
 
     def _is_nearly_whole(self, folder: str) -> bool:

@@ -11,6 +11,8 @@ from ..errors import JobError
 JOB_FORMAT = "swarmstep job 1"
 INDEX_FORMAT = "swarmstep shards 1"
 INDEX_FILE = "index.json"
+MAX_JOB_BYTES = 8_000_000
+"""Every newcomer downloads the charter first of all. This has room for 100,000 shards."""
 
 
 @dataclass(frozen=True)
@@ -43,6 +45,11 @@ class Index:
             or not all(re.fullmatch("[0-9a-f]{64}", digest) for digest in self.hashes)
         ):
             raise ValueError("not an index of shards")
+
+    def digest(self) -> str:
+        """Of what it says of the rows, so that neither line ends nor a later release's fields change it."""
+        facts = [self.largest_token, self.tokens_per_row, self.rows, self.rows_per_shard, self.is_nested, self.hashes]
+        return hashlib.sha256(json.dumps(facts).encode()).hexdigest()
 
     def file_name(self, shard: int) -> str:
         return shard_name(self.hashes[shard])

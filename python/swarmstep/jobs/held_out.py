@@ -52,16 +52,21 @@ class HeldOut:
 
 def read_rows(folder: Path, job: LanguageModel, most: int | None) -> torch.Tensor:
     index = read_index(folder)
+    check_other_text(index, folder, job)
+    if (rows := Shards(index, [str(folder)], None, 0).rows(range(min(index.rows, most or index.rows)))) is None:
+        raise JobError(f"a shard in {folder} is missing or damaged: make them again")
+    return torch.from_numpy(rows)
+
+
+def check_other_text(index: Index, folder: Path, job: LanguageModel) -> None:
+    """Raises unless these shards were made as the job's own were, from other text."""
     shards = Shards(index, [str(folder)], None, 0)
     if set(index.hashes) & set(job.index.hashes) or _begins_alike(shards, index, job.index):
-        raise JobError(f"the run trains on the shards in {folder}: make the held-out ones from other text")
+        raise JobError(f"the run trains on the shards in {folder}: make these from other text")
     _check_tokenizer(index, job.index, folder)
     if index.tokens_per_row != job.index.tokens_per_row:
         raise JobError(f"the shards in {folder} must be made with the run's --length, {job.index.tokens_per_row}")
     models.check_rows(models.configure(job.config), index)
-    if (rows := shards.rows(range(min(index.rows, most or index.rows)))) is None:
-        raise JobError(f"a shard in {folder} is missing or damaged: make them again")
-    return torch.from_numpy(rows)
 
 
 def _check_tokenizer(index: Index, runs: Index, folder: Path) -> None:
@@ -75,7 +80,7 @@ def _check_tokenizer(index: Index, runs: Index, folder: Path) -> None:
             "run's shards were made"
         )
     if index.start and runs.start is None:
-        say("Note: the held-out shards have start tokens, which the run's older ones lack. That adds to the loss.")
+        say("Note: these shards have start tokens, which the run's older ones lack. That adds to the loss.")
 
 
 def _has_same_tokens(index: Index, runs: Index, folder: Path) -> bool | None:

@@ -14,12 +14,12 @@ from ..training.learner import Drawn, Learner
 from ..training.objective import InPasses
 from ..training.optimizer import Optimizer
 from . import machine, models, passes, proof
-from .cache import Shards
 from .consent import Preview
 from .description import LanguageModel
 from .fitting import Ways
 from .held_out import HeldOut
 from .ladder import Ladder
+from .mixture import Mixture
 from .passes import Way
 from .pauses import Pauses
 from .terminal import first_line, say
@@ -47,7 +47,7 @@ class Trainer:
         self,
         preview: Preview,
         job: LanguageModel,
-        shards: Shards,
+        shards: Mixture,
         device: str | None,
         batch_size: int | None,
         held_out: HeldOut | None = None,
@@ -99,7 +99,7 @@ class Trainer:
                 learner.batch_size = way.batch_size
                 # After a pause the model is of an old epoch. Skipping loads the newest.
                 drawn = None if pauses.wait(rest) else learner.draw()
-                if drawn is None or (rows := self._fetch(drawn.rows, pauses, rest)) is None:
+                if drawn is None or (rows := self._fetch(drawn.rows, optimizer, pauses, rest)) is None:
                     time.sleep(_SKIP_S)
                     _with_memory(learner.skip, rest)
                     continue
@@ -145,14 +145,19 @@ class Trainer:
                 raise
             say("Note: too little memory was free for the held-out loss.")
 
-    def _fetch(self, numbers: list[int], pauses: Pauses, rest: Callable[[], bool]) -> torch.Tensor | None:
+    def _fetch(
+        self, numbers: list[int], optimizer: Optimizer, pauses: Pauses, rest: Callable[[], bool]
+    ) -> torch.Tensor | None:
         """These rows, after waiting out any outage of the sources. `None` if they are to be left out."""
         has_waited = False
-        while (rows := self._shards.rows(numbers)) is None:
+        while True:
+            rows = self._shards.rows(numbers)
+            optimizer._node.report_shortage(self._shards.shortage())
+            if rows is not None:
+                return None if has_waited and pauses.reason() else torch.from_numpy(rows)
             if not (has_waited := self._shards.is_outage() and rest()):
                 return None
             time.sleep(_OUTAGE_POLL_S)
-        return None if has_waited and pauses.reason() else torch.from_numpy(rows)
 
     def _loss(self, model: torch.nn.Module, rows: torch.Tensor) -> tuple[torch.Tensor, int]:
         # A copy from memory that is not pinned would wait for the pass before.

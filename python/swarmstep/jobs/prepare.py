@@ -12,13 +12,12 @@ from typing import Any
 
 from ..errors import JobError, SwarmstepError
 from . import description, extras, texts, tokenizing
-from .description import INDEX_FILE, Index, Job, LanguageModel, Script
+from .description import INDEX_FILE, MAX_JOB_BYTES, Index, Job, LanguageModel, Script
 from .sources import NotThere, Unavailable, is_url, read, url_of
+from .sources import read_index as fetch_index
 from .terminal import first_line, say
 
 _KEYS = ("model", "config", "shards", "sources", "script")
-_MAX_BYTES = 8_000_000
-"""Every newcomer downloads the charter first of all. This has room for 100,000 shards."""
 
 
 class _Refusal(Exception):
@@ -48,7 +47,7 @@ def answer(request: str) -> str:
         job, tensors = _prepare(asked["table"], Path(asked["folder"]), asked["weights"], asked.get("seed", 0))
         if isinstance(job, LanguageModel) and (given := asked.get("given_weights")):
             _refuse_quantized(given)
-        if len(text := description.write(job)) > _MAX_BYTES:
+        if len(text := description.write(job)) > MAX_JOB_BYTES:
             raise _Refusal("shards", "the job is over 8 MB: use a larger --shard-size, or a shorter script")
     except _Refusal as refusal:
         return json.dumps({"key": refusal.args[0], "problem": refusal.args[1]})
@@ -57,19 +56,31 @@ def answer(request: str) -> str:
 
 
 def check_part(request: str) -> str:
-    """The script or the sources of an amendment, as the job would have them. Both are JSON."""
+    """The script, the sources or the added data of an amendment, as the job would have them. Both are JSON."""
     asked = json.loads(request)
     if "script" in asked:
         return json.dumps(_script(Path(asked["script"])).text)
-    sources = [_source(source, Path()) for source in asked["sources"]]
+    sources = [_source(source, Path()) for source in asked["sources"] or [asked["added"]]]
     if any("\n" in source or "\r" in source for source in sources):
         raise JobError("a source cannot have a line break")
     extras.require(*extras.FOR_MODELS)
     job = description.read(asked["job"])
     assert isinstance(job, LanguageModel)
+    if "added" not in asked:
+        for source in sources:
+            check_source(source, job.index)
+        return json.dumps(sources)
+    from . import held_out
+
+    index = read_index(folder := Path(asked["added"]))
+    if (folder / INDEX_FILE).stat().st_size > MAX_JOB_BYTES:
+        raise JobError(f"the index in {folder} is over 8 MB: use a larger --shard-size")
+    held_out.check_other_text(index, folder, job)
     for source in sources:
-        check_source(source, job.index)
-    return json.dumps(sources)
+        check_source(source, index, is_added=True)
+    if not any(map(is_url, sources)):
+        say(f"Note: --sources has no URL, so volunteers who cannot read {sources[0]} need a copy, and --shards.")
+    return json.dumps([index.rows, list(bytes.fromhex(index.digest())), sources])
 
 
 def _prepare(table: dict[str, Any], folder: Path, weights: str | None, seed: int) -> tuple[Job, _Tensors]:
@@ -200,15 +211,17 @@ def _source(source: str, folder: Path) -> str:
     return str((folder / source).resolve())
 
 
-def check_source(source: str, index: Index) -> None:
+def check_source(source: str, index: Index, is_added: bool = False) -> None:
     """Fetches the last shard by name, which an unfinished upload lacks. Raises if the source answers without it."""
     if not is_url(source) and not Path(source).is_dir():
         say(f"Note: this machine has no folder {source}, so see that the volunteers' machines do.")
         return
     try:
         read(index, index.hashes.index(max(index.hashes)), source)
+        if is_added:
+            fetch_index(index.digest(), source)
     except NotThere as problem:
-        advice = "copy all the shards there first, and name the place of the plain files"
+        advice = "copy the whole folder of shards there first, and name the place of the plain files"
         if (mended := re.sub(r"/(blob|tree|raw)/", "/resolve/", source, count=1)) != source and is_url(source):
             advice += f". On the model hub that is {mended}"
         raise JobError(f"volunteers could get no shard from {source}, as {problem}: {advice}") from problem

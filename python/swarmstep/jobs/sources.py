@@ -2,6 +2,8 @@
 
 import functools
 import hashlib
+import json
+import os
 import re
 import string
 import threading
@@ -15,7 +17,7 @@ from typing import TYPE_CHECKING
 from urllib.parse import quote, urlsplit, urlunsplit
 
 from . import unpacking
-from .description import Index
+from .description import INDEX_FILE, MAX_JOB_BYTES, Index
 from .terminal import first_line
 
 if TYPE_CHECKING:
@@ -64,17 +66,9 @@ def url_of(source: str, name: str) -> str:
 def read(index: Index, shard: int, source: str) -> bytes:
     """A shard that has been checked by its hash."""
     length = index.shard_bytes(shard)
-    try:
-        if is_url(source):
-            data = _download(url_of(source, index.path(shard)), max(length, _TELLING_BYTES))
-        else:
-            # A peer's cache has no inner folders.
-            flat = Path(source, index.file_name(shard))
-            with (flat if flat.exists() else Path(source, index.path(shard))).open("rb") as file:
-                data = file.read(max(length, _TELLING_BYTES))
-    except (OSError, ValueError) as error:
-        kind = NotThere if isinstance(error, FileNotFoundError) else Unavailable
-        raise kind(getattr(error, "strerror", None) or first_line(error)) from error
+    # A peer's cache has no inner folders.
+    is_flat = not is_url(source) and os.path.exists(Path(source, index.file_name(shard)))
+    data = _read(source, index.file_name(shard) if is_flat else index.path(shard), max(length, _TELLING_BYTES))
     if hashlib.sha256(data[:length]).hexdigest() == index.hashes[shard]:
         return data[:length]
     if _WEB_PAGE.match(data):
@@ -82,6 +76,26 @@ def read(index: Index, shard: int, source: str) -> bytes:
     if unpacking.LFS_POINTER.match(data):
         raise NotThere("it has only a Git LFS pointer to the shard")
     raise NotThere("its copy is cut short" if len(data) < length else "its copy is damaged")
+
+
+def read_index(digest: str, source: str) -> Index:
+    """The one with this digest."""
+    data = _read(source, INDEX_FILE, MAX_JOB_BYTES)
+    with suppress(RecursionError, TypeError, ValueError):
+        if (index := Index(**json.loads(data))).digest() == digest:
+            return index
+    raise NotThere(f"its {INDEX_FILE} is not that of these shards")
+
+
+def _read(source: str, name: str, length: int) -> bytes:
+    try:
+        if is_url(source):
+            return _download(url_of(source, name), length)
+        with Path(source, name).open("rb") as file:
+            return file.read(length)
+    except (OSError, ValueError) as error:
+        kind = NotThere if isinstance(error, FileNotFoundError) else Unavailable
+        raise kind(getattr(error, "strerror", None) or first_line(error)) from error
 
 
 @functools.cache

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from .. import _core
 from ..errors import JobChangedError, JobError, LossError, MonthlyCapError, NoRouteError, StoppedError
-from . import cache, consent, description, extras, options, pauses, standby, synced
+from . import consent, description, extras, options, pauses, standby, synced
 from .absence import LONG_PAUSE_S, Absence, AwayError
 from .consent import Preview
 from .description import LanguageModel, Script
@@ -174,8 +174,9 @@ def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool, i
             with standby.meanwhile(given.invitation, **settings):
                 pass
         return absence
-    os.environ[_HELD_JOB] = preview.job_name
     if isinstance(job, Script):
+        # A model's trainer follows changes to its data without leaving.
+        os.environ[_HELD_JOB] = preview.job_name
         train = _script(preview, job, is_replaced)
     else:
         train = _language_model(preview, job, given, absence.pauses, is_back)
@@ -195,10 +196,10 @@ def _language_model(
     os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")
     from .held_out import HeldOut
     from .loop import Trainer
+    from .mixture import Mixture
 
     folder = Path(preview.folder)
-    sources = [*(given.shards or []), *job.sources]
-    shards = cache.Shards(job.index, sources, cache.folder_in(folder, sources), given.cache)
+    shards = Mixture(job, given.shards or [], folder, given.cache)
     held_out = HeldOut(given.held_out, job, given.evaluate_every) if given.held_out else None
     trainer = Trainer(preview, job, shards, given.device, given.batch_size, held_out)
     return functools.partial(trainer.train, paused, given.until_epoch or math.inf)

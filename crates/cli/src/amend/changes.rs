@@ -1,7 +1,5 @@
 //! From the command's options to amendments.
 
-use std::mem::discriminant;
-
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use swarmstep_protocol::{
@@ -137,6 +135,13 @@ pub enum Mistake {
     HalfADecay,
     #[error("only a linear decay can follow stable epochs: give --decay linear, or --stable-epochs 0")]
     StableCosine,
+    #[error("give --mix a weight for each of the {0} data sets, the run's first one first. They cannot all be 0")]
+    Weights(usize),
+    #[error(
+        "data set {0} is too small for its share of an epoch, for which it needs {1} rows: give it less weight with --mix, or \
+         make it larger"
+    )]
+    TooLittleData(usize, u64),
     #[error(transparent)]
     Impossible(#[from] AmendmentError),
 }
@@ -175,6 +180,7 @@ impl Changes {
             None => soon,
         };
         named.iter().try_for_each(|change| change.check(run.charter))?;
+        self.job.check_mix(&run.settings_at(from))?;
         if self.close && run.halt() < Some(Halt::Ended) {
             return Err(Mistake::NotEnded);
         }
@@ -224,6 +230,7 @@ impl Changes {
         let then = run.with(&added);
         check_schedules(&then, run, from)?;
         check_final_rates(&then, run, from)?;
+        check_mixtures(&then, run, from)?;
         if self.resume
             && from == next
             && then.settings_at(from).halt_after(run.charter, run.closed_before(from)).is_some()
@@ -293,6 +300,7 @@ impl Changes {
             (self.batch_size.is_some() || self.any_batch_size).then_some(Change::BatchSize(self.batch_size)),
             self.loss_tolerance.map(|share| Change::LossTolerance(Some(share))),
             self.job.change(),
+            self.job.mix(),
             self.halt(),
             self.upgrade.then_some(Change::Version(VERSION)),
         ];
@@ -353,6 +361,17 @@ fn check_final_rates(then: &Forecast, now: &Forecast, from: Epoch) -> Result<(),
     }
 }
 
+/// Checks that no data set has become too small for its share, at the epoch `from` or later.
+fn check_mixtures(then: &Forecast, now: &Forecast, from: Epoch) -> Result<(), Mistake> {
+    let flaw = |run: &Forecast, epoch| {
+        let settings = run.settings_at(epoch);
+        settings.mixture(run.charter)?.too_small(settings.target)
+    };
+    let mut epochs = [from].into_iter().chain(then.pending().map(|(_, it)| it.from));
+    let new = epochs.find_map(|epoch| flaw(then, epoch).filter(|&it| flaw(now, epoch) != Some(it)));
+    new.map_or(Ok(()), |(set, rows)| Err(Mistake::TooLittleData(set + 1, rows)))
+}
+
 /// Checks that the `added` amendments leave no end before a pause that would count over it, as one does before version 3003.
 fn check_end_lasts(run: &Forecast, added: &[Amendment]) -> Result<(), Mistake> {
     let halts = Vec::from_iter(run.pending().map(|(_, it)| it).filter(|it| matches!(it.change, Change::Halt(_))));
@@ -383,7 +402,7 @@ fn withdrawals(run: &Forecast, soon: Epoch, is_meant: impl Fn(Amendment) -> bool
 fn take_back(run: &Forecast, soon: Epoch, named: &mut Vec<Amendment>) -> Vec<Amendment> {
     let whole_curve: fn(Change, Change) -> bool = |one, other| one.is_of_curve() && other.is_of_curve();
     let mut added = Vec::new();
-    for is_alike in [whole_curve, |one, other| discriminant(&one) == discriminant(&other)] {
+    for is_alike in [whole_curve, Change::is_like] {
         for Amendment { from, change } in named.clone() {
             let run = run.with(&added);
             let withdrawn = withdrawals(&run, soon, |it| it.from == from && is_alike(it.change, change));

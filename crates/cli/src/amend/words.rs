@@ -1,6 +1,6 @@
 //! Settings and amendments in words, for `amend`, `sign` and `audit`.
 
-use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Halt, Seal, Settings};
+use swarmstep_protocol::{Amendment, Amendments, Change, Charter, Course, Halt, Mixture, Seal, Settings};
 use swarmstep_tensor::{Codec, Decay, Feedback, Stage};
 
 use super::forecast::Forecast;
@@ -18,6 +18,16 @@ fn describe(change: Change) -> (&'static str, String) {
         Change::LossTolerance(share) => ("loss_tolerance", share.map_or("usual".into(), |share| share.to_string())),
         Change::Job(None) => ("job", "as first signed".into()),
         Change::Job(Some(digest)) => ("job", format!("the text with the SHA-256 {digest}")),
+        Change::Data(it) => (
+            "added data",
+            format!("data set {} of {} rows, index {:.8}, sources {:.8}", it.set + 1, it.rows, it.index, it.sources),
+        ),
+        Change::Mix(weights) => {
+            let sum: f64 = weights.into_iter().map(f64::from).sum();
+            let share =
+                |(set, weight): (u8, u16)| format!("{}% of data set {set}", (100.0 * f64::from(weight) / sum) as f32);
+            ("mixture", Vec::from_iter((1..).zip(weights).filter(|&(_, it)| it > 0).map(share)).join(", "))
+        }
         Change::Halt(None) => ("the run", "going on".into()),
         Change::Halt(Some(Halt::Paused)) => ("the run", "paused".into()),
         Change::Halt(Some(Halt::Ended)) => ("the run", "ended".into()),
@@ -56,7 +66,9 @@ pub fn halt(halt: Option<Halt>) -> String {
 /// The settings of the epoch after a seal, one to a line.
 pub fn settings(charter: &Charter, seal: &Seal) -> Vec<String> {
     let values = seal.course().settings(charter, seal.closed + 1).values().into_iter();
-    let named = values.filter(|value| !matches!(value, Change::Halt(_) | Change::Job(None))).map(describe);
+    let named = values
+        .filter(|value| !matches!(value, Change::Halt(_) | Change::Job(None) | Change::Mix(Mixture::FIRST_WEIGHTS)))
+        .map(describe);
     named.map(|(name, value)| format!("{name:<16}  {value}")).collect()
 }
 
@@ -129,8 +141,7 @@ pub fn consequences(run: &Forecast, added: &[Amendment]) -> Vec<String> {
     let Some(&Amendment { from, .. }) = added.last() else { return Vec::new() };
     let then = run.with(added);
     let (before, after, steps) = (run.settings_at(from), then.settings_at(from), run.steps_before(from));
-    let is_alike =
-        |one: Change, other: Change| describe(one).0 == describe(other).0 || one.is_of_curve() && other.is_of_curve();
+    let is_alike = |one: Change, other: Change| one.is_like(other) || one.is_of_curve() && other.is_of_curve();
     let later =
         then.pending().filter(|(_, it)| it.from > from && added.iter().any(|new| is_alike(new.change, it.change)));
     let mut lines = Vec::from_iter(later.map(|(_, it)| format!("It is still set that {}.", pending(&then.list, it))));

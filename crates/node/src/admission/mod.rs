@@ -29,6 +29,7 @@ use crate::disk::{Dossier, FolderError};
 use crate::keys::Identity;
 use crate::net::evaluations::Evaluations;
 use crate::net::row_digests::RowDigests;
+use crate::net::shortages::Shortages;
 
 /// How many newcomers are attended to at once, and how many couriers.
 const MAX_ERRANDS: usize = 64;
@@ -46,6 +47,7 @@ pub(crate) struct Admission {
     pub row_digests: RowDigests,
     /// And of their held-out losses.
     pub evaluations: Evaluations,
+    pub shortages: Shortages,
     /// By the invitation that each shows.
     newcomers: Pool<VolunteerKey>,
     /// By the invitation whose revocation each brings.
@@ -158,6 +160,7 @@ impl Admission {
             news: Notify::new(),
             row_digests: RowDigests::default(),
             evaluations: Evaluations::default(),
+            shortages: Shortages::default(),
             newcomers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             couriers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             dossier: dossier.into(),

@@ -67,6 +67,8 @@ pub(super) enum Signal {
     },
     Rows(RowSignal),
     Evaluation(Box<SignedEvaluation>),
+    /// It needs version 3003.
+    Shortage(Box<SignedShortage>),
 }
 
 /// The signals by which trainers learn of each other's data sets.
@@ -98,6 +100,25 @@ pub(crate) struct Evaluation {
 pub(super) struct SignedEvaluation {
     pub pass: Pass,
     pub evaluation: Evaluation,
+    pub signature: Signature,
+}
+
+/// A trainer cannot fetch shards of a job's data. The worse is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shortage {
+    /// Whether it gets none, and waits. Otherwise it leaves out the rows of those that it lacks.
+    pub waits: bool,
+    /// 0 is the charter's own.
+    pub data_set: u8,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SignedShortage {
+    pub pass: Pass,
+    /// `None` once it is over.
+    pub shortage: Option<Shortage>,
+    /// Higher in each report of one peer.
+    pub serial: u64,
     pub signature: Signature,
 }
 
@@ -164,6 +185,7 @@ impl Frame {
             Self::Signal(Signal::Pass(_)) => size_of::<Pass>(),
             Self::Signal(Signal::Rows(RowSignal::Show(_) | RowSignal::Relay(_))) => MAX_SIGNAL_BYTES,
             Self::Signal(Signal::Evaluation(_)) => size_of::<SignedEvaluation>(),
+            Self::Signal(Signal::Shortage(_)) => size_of::<SignedShortage>(),
             Self::Signal(_) => 0,
             Self::Message { body, .. } => body.len(),
         };

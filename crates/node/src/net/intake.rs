@@ -136,6 +136,7 @@ impl Network {
             Signal::WhoIs(peers) => self.on_who_is(id, &peers),
             Signal::Pass(pass) => self.admission.hear_of(*pass),
             Signal::Evaluation(signed) => self.on_evaluation(id, *signed),
+            Signal::Shortage(signed) => self.on_shortage(id, *signed),
             Signal::Keep => self.sessions.receive_on(from, id),
             Signal::Greet => {
                 self.sessions.receive_on(from, id);

@@ -25,6 +25,7 @@ mod routing;
 pub(crate) mod row_digests;
 mod sessions;
 mod short_frames;
+pub(crate) mod shortages;
 mod stack;
 mod streams;
 mod taken_port;
@@ -301,6 +302,7 @@ impl Network {
                     self.review_members();
                     self.review_row_digests();
                     self.spread_evaluations();
+                    self.spread_shortages();
                     self.review_probes();
                     self.sessions.pass_second();
                     self.pass_reachs_second();

@@ -265,6 +265,17 @@ pub enum Warning {
     },
     /// A short while ago another peer computed identical gradients.
     SameBatches,
+    /// Trainers say that they cannot fetch the job's shards.
+    LacksData {
+        /// The volunteer who is worst off.
+        name: ArrayString<64>,
+        /// How many more say so, at least.
+        others: u32,
+        /// The one that this volunteer lacks. 0 is the charter's own.
+        data_set: u8,
+        /// Whether they get no shard of it, and wait.
+        waits: bool,
+    },
     /// No epoch has closed for a long time.
     Standstill {
         /// Whether that is because no trainer is at work on one.
@@ -380,6 +391,15 @@ impl fmt::Display for Warning {
                     Some(checkpoint) => format!("to the checkpoint before that, with swarmstep rollback --to {checkpoint}"),
                     None => format!("with swarmstep rollback, if a checkpoint of epoch {sound} or earlier is still kept"),
                 }
+            ),
+            Self::LacksData { name, others, data_set, waits } => write!(
+                f,
+                "{name}{} cannot fetch {} of the job's data{}: the organiser should check its sources, and can name others \
+                 with swarmstep amend {}--sources",
+                if others == 0 { String::new() } else { format!(" and at least {others} more") },
+                if waits { "any" } else { "some shards" },
+                if data_set == 0 { String::new() } else { format!(" set {}", u16::from(data_set) + 1) },
+                if data_set == 0 { "" } else { "--add-data DIR " },
             ),
             Self::SameBatches => f.write_str(
                 "another peer computed identical gradients, so both train on the same rows, and only one's work \

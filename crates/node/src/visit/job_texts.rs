@@ -1,19 +1,26 @@
 //! The texts with which amendments have replaced a job's script or its sources.
 
+use std::path::Path;
 use std::time::Duration;
 
-use swarmstep_protocol::{JobText, Proof};
+use swarmstep_protocol::{Amendments, Epoch, JobText, Proof};
 use swarmstep_tensor::Hash;
 
-use super::{FetchError, Visit};
+use super::{FetchError, KnownAmendments, Visit};
 use crate::disk;
+
+/// What the peer in `folder`, which may be running, has written down: its epoch, the newest amendments, and their texts.
+pub fn amended_in(folder: &Path) -> (Epoch, Amendments, Vec<JobText>) {
+    let records = disk::read_votes(folder).unwrap_or_default().1;
+    let amendments = KnownAmendments::on_disk(&records).newest;
+    let texts = records.into_iter().filter_map(|it| if let Proof::Job(text) = it.proof { Some(text) } else { None });
+    (disk::mark_of(folder).unwrap_or_default(), amendments, texts.collect())
+}
 
 impl Visit {
     /// The text with this digest: from its own folder, or else from a peer that answers within `patience`.
     pub fn job_text(&mut self, digest: Hash, patience: Duration) -> Result<Option<JobText>, FetchError> {
-        let records = disk::read_votes(&self.folder).unwrap_or_default().1.into_iter();
-        let mut own = records.filter_map(|it| if let Proof::Job(text) = it.proof { Some(text) } else { None });
-        if let Some(text) = own.find(|text| text.digest() == digest) {
+        if let Some(text) = amended_in(&self.folder).2.into_iter().find(|text| text.digest() == digest) {
             return Ok(Some(text));
         }
         let (clock, deadline) = (self.clock, self.clock.now() + patience);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use crate::allreduce::round_leader::RoundLeader;
 use crate::membership::turns::Turns;
 use crate::runtime::context::Context;
-use crate::types::charter::Settings;
 use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
@@ -247,9 +246,8 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
     };
     let closed = parent.closed + u64::from(update.is_some());
     let course = parent.course().next(&cx.charter, cx.anchors.amendments(), epoch, closed);
-    let Settings { target, version, .. } = course.settings(&cx.charter, closed);
     let leases =
-        LeaseTerms::of(cx.charter.rows, target, version).map(|it| parent.next_leases(it, update.as_ref(), &roster));
+        LeaseTerms::in_seal(&cx.charter, &course, closed).map(|it| parent.next_leases(it, update.as_ref(), &roster));
     Body {
         epoch,
         closed,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use proptest::prelude::*;
 
 use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, chunks, closing, contribution, info, peer, update, voted};
-use crate::types::seal::{LeaseTerms, seats_by_key};
+use crate::types::seal::{LeaseTerms, SetLeases, seats_by_key};
 use crate::*;
 
 fn run_of(rows: u64) -> Charter {
@@ -31,7 +31,7 @@ fn using(parent: &Seal, used: &[(u32, Range<u64>)]) -> Update {
 }
 
 fn child(charter: &Charter, parent: &Seal, used: &[(u32, Range<u64>)], roster: Roster) -> Body {
-    let (update, terms) = (using(parent, used), LeaseTerms::of(charter.rows, charter.target, VERSION).unwrap());
+    let (update, terms) = (using(parent, used), LeaseTerms::of(charter.rows, charter.target, VERSION, None).unwrap());
     let eras = Eras { leases: Some(parent.next_leases(terms, Some(&update), &roster)), ..Eras::default() };
     Body { update: Some(update), roster, eras, ..closing(parent, 1, &chunks(1.0)) }
 }
@@ -40,8 +40,8 @@ fn next(charter: &Charter, parent: &Seal, used: &[(u32, Range<u64>)], members: &
     check(charter, child(charter, parent, used, roster_of(members.iter().copied()))).unwrap()
 }
 
-fn leases(seal: &Seal) -> &Leases {
-    seal.eras.leases.as_ref().unwrap()
+fn leases(seal: &Seal) -> &SetLeases {
+    seal.eras.leases.as_ref().unwrap().of(0).unwrap()
 }
 
 fn held_by(seal: &Seal, index: u32) -> Vec<Range<u64>> {
@@ -65,7 +65,7 @@ fn a_peer_that_restarts_draws_on_past_what_it_may_have_offered_and_goes_back_wit
     let second = next(&charter, &first, &[(0, 2..6)], &[0, 1]);
     let mut undone =
         Body { epoch: Epoch(9), closed: 1, update: None, ..child(&charter, &first, &[], roster_of([0, 1])) };
-    undone.eras.leases = Some(first.next_leases(leases(&first).terms(), None, &undone.roster));
+    undone.eras.leases = Some(first.next_leases(first.eras.leases.as_ref().unwrap().terms(), None, &undone.roster));
     undone.state = first.state.clone();
     let mut rows = Rows::new(&charter, 10_000, 0).unwrap();
     for (parent, drawn) in [(second, 10..18), (check(&charter, undone).unwrap(), 2..10)] {

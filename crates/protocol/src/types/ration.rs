@@ -60,7 +60,8 @@ pub(crate) struct Deal {
 impl Deal {
     /// A member that a view change has seated goes by the leases that a seal with this roster would have, as it does when it draws.
     pub fn new(charter: &Charter, parent: &Seal, plan: &Plan) -> Self {
-        let Some(terms) = LeaseTerms::of(charter.rows.filter(|_| charter.is_open()), charter.target, charter.version())
+        let Some(terms) =
+            LeaseTerms::of(charter.rows.filter(|_| charter.is_open()), charter.target, charter.version(), None)
         else {
             return Self::default();
         };
@@ -92,7 +93,7 @@ pub(crate) struct Ration {
 fn by_stranger(leases: &Leases, roster: &Roster) -> BTreeMap<PeerKey, RangeSet<u64>> {
     let strangers = roster.0.iter().filter(|member| member.info.is_stranger());
     let mut leased = BTreeMap::from_iter(strangers.map(|member| (member.info.contact.id.key, RangeSet::new())));
-    for (_, holder, ids) in leases.unused() {
+    for (_, holder, ids) in leases.of(0).into_iter().flat_map(|it| it.unused()) {
         let own = holder.and_then(|seat| leased.get_mut(&roster.0[seat.0 as usize].info.contact.id.key));
         own.into_iter().for_each(|own| own.insert(ids.clone()));
     }

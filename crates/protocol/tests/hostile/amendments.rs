@@ -30,12 +30,12 @@ fn signed(key: PeerKey, from: Epoch, changes: &[Change]) -> Amendments {
     signed_for(&charter(), key, from, changes)
 }
 
-fn signed_for(charter: &Charter, key: PeerKey, from: Epoch, changes: &[Change]) -> Amendments {
+pub fn signed_for(charter: &Charter, key: PeerKey, from: Epoch, changes: &[Change]) -> Amendments {
     let list = Vec::from_iter(changes.iter().map(|&change| Amendment { from, change }));
     Amendments::new(&list, FakeSigner(key).sign(&Amendments::digest(charter.id(), &list)))
 }
 
-fn deliver(swarm: &mut Swarm, to: usize, amendments: &Amendments) {
+pub fn deliver(swarm: &mut Swarm, to: usize, amendments: &Amendments) {
     swarm.inject(Letter { from: 3, to, message: Message::amendments(amendments.clone()), payload: None });
 }
 

@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{Charter, Computed, Epoch, Peer, Rows, Samples, Seal, Staleness};
+use swarmstep_protocol::{AddedData, Change, Charter, Computed, Epoch, Peer, Rows, Samples, Seal, Staleness};
+use swarmstep_tensor::Hash;
 
-use crate::swarm::{Swarm, Trainer, charter};
+use crate::amendments::{deliver, signed_for};
+use crate::swarm::{ORGANISER, Swarm, Trainer, charter};
 
 const BATCH: u64 = 4;
 const BATCH_TIME: Duration = Duration::from_millis(400);
@@ -80,6 +82,8 @@ struct Story {
     /// Each trainer begins anew about once in so many epochs. Every other time it has been away for a while.
     life_epochs: u64,
     unreadable: Range<u64>,
+    /// What the organiser changes, once so many epochs have closed.
+    changes: Vec<(u64, Change)>,
     seed: u64,
 }
 
@@ -92,6 +96,7 @@ const USUAL: Story = Story {
     targets: 150,
     life_epochs: 15,
     unreadable: 0..0,
+    changes: Vec::new(),
     seed: 1,
 };
 
@@ -115,10 +120,14 @@ fn counted(swarm: &Swarm) -> Vec<u64> {
 }
 
 fn play(story: &Story, passes: u64) -> Outcome {
+    play_with_ids(story, passes).0
+}
+
+fn play_with_ids(story: &Story, passes: u64) -> (Outcome, Vec<u64>) {
     let (target, mut rng) = (16 * story.trainers.max(4) as u64, ChaCha8Rng::seed_from_u64(story.seed));
     let (rows, shards) = (target * story.targets, SHARDS_PER_PEER * story.trainers as u64);
     let mut charter = Charter { target: Samples(target), rows: Some(rows), staleness: story.staleness, ..charter() };
-    charter.clauses.version = story.version;
+    (charter.clauses.version, charter.clauses.preshuffled) = (story.version, !story.changes.is_empty());
     let fetched = Vec::from_iter((0..story.trainers).map(|_| Rc::<RefCell<BTreeSet<u64>>>::default()));
     let loader = |index: usize, seed: u64| Loader {
         rows: Rows::new(&charter, rows, seed).unwrap(),
@@ -136,6 +145,10 @@ fn play(story: &Story, passes: u64) -> Outcome {
         let closed = |swarm: &Swarm| swarm.seals.values().next_back().map_or(0, |seal| seal.closed);
         let goal = closed(&swarm) + 1;
         assert!(swarm.run(PATIENCE, |swarm| closed(swarm) >= goal, |_, _| {}), "{story:?} stalled at {goal}");
+        let due = Vec::from_iter(story.changes.iter().filter(|(at, _)| *at <= closed(&swarm)).map(|&(_, it)| it));
+        if due.len() > swarm.peer(0).anchors().amendments().list().len() {
+            deliver(&mut swarm, 0, &signed_for(&charter, ORGANISER, Epoch(1), &due));
+        }
         for index in 0..story.trainers {
             if rng.random_range(0..story.life_epochs) == 0 {
                 swarm.set_trainer(index, loader(index, rng.random()));
@@ -157,7 +170,7 @@ fn play(story: &Story, passes: u64) -> Outcome {
         bytes_per_member: swarm.history.values().map(bytes).max().unwrap(),
     };
     println!("{story:?}\n    {outcome:.4?} by {:?}", swarm.now);
-    outcome
+    (outcome, counted(&swarm))
 }
 
 fn assert_distinct(story: Story) {
@@ -205,4 +218,57 @@ fn rows_that_nobody_can_read_hold_up_neither_the_rest_nor_the_next_pass() {
 fn a_run_of_an_earlier_version_still_has_only_what_each_trainer_has_seen() {
     let outcome = play(&Story { version: 3002, trainers: 3, ..USUAL }, 1);
     assert!(outcome.distinct[0] < 0.8 && outcome.bytes_per_member == 0, "{outcome:?}");
+}
+
+/// For each data set, its share of the ids in a stretch of `epochs`, and the share of distinct ones in its first pass.
+fn mixed(ids: &[u64], rows: &[u64], epochs: Range<usize>) -> Vec<(f64, f64)> {
+    let stretch = &ids[epochs.start * 128..epochs.end * 128];
+    let of_set = |(set, &rows): (u64, &u64)| {
+        let pass = Vec::from_iter(ids.iter().filter(|&id| id >> 48 == set).take(rows as usize));
+        assert!(pass.iter().all(|&id| id % (1 << 48) < rows));
+        let share = stretch.iter().filter(|&id| id >> 48 == set).count() as f64 / stretch.len() as f64;
+        (share, BTreeSet::from_iter(&pass).len() as f64 / pass.len() as f64)
+    };
+    Vec::from_iter((0..).zip(rows).map(of_set))
+}
+
+fn added(set: u8, rows: u64) -> Change {
+    Change::Data(AddedData { set, rows, index: Hash::default(), sources: Hash::default() })
+}
+
+#[test]
+fn added_data_gets_its_share_and_no_change_of_the_mixture_repeats_rows() {
+    let mix = |first, second, third| Change::Mix([first, second, third, 0, 0, 0, 0, 0]);
+    let rows = [150 * 128, 6000, 100_000];
+    let changes = vec![
+        (40, added(1, rows[1])),
+        (40, mix(70, 30, 0)),
+        (110, added(2, rows[2])),
+        (110, mix(1, 0, 1)),
+        (170, mix(5, 4, 1)),
+    ];
+    for (seed, staleness) in [(1, Staleness::One), (2, Staleness::Zero)] {
+        let ids = play_with_ids(&Story { trainers: 8, changes: changes.clone(), seed, staleness, ..USUAL }, 2).1;
+        // An epoch may have more than its target.
+        for (epochs, shares) in [
+            (0..38, [1.0, 0.0, 0.0]),
+            (60..105, [0.7, 0.3, 0.0]),
+            (140..165, [0.5, 0.0, 0.5]),
+            (220..300, [0.5, 0.4, 0.1]),
+        ] {
+            let found = mixed(&ids, &rows, epochs);
+            println!("{found:.4?}");
+            let is_right =
+                |(&(share, distinct), meant): (&(f64, f64), f64)| (share - meant).abs() < 0.01 && distinct >= 0.98;
+            assert!(found.iter().zip(shares).all(is_right), "{found:?}, and not {shares:?}");
+        }
+    }
+}
+
+#[test]
+fn a_data_set_that_is_too_small_for_its_weight_gets_less_and_stops_nothing() {
+    let changes = vec![(5, added(1, 3)), (5, added(2, 512)), (5, Change::Mix([0, 1, 1, 0, 0, 0, 0, 0]))];
+    let ids = play_with_ids(&Story { trainers: 8, targets: 60, changes, ..USUAL }, 1).1;
+    let found = mixed(&ids, &[60 * 128, 3, 512], 15..60);
+    assert!(found[1].0 < 0.01 && (found[2].0 - 0.25).abs() < 0.01, "{found:?}");
 }

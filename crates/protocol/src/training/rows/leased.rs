@@ -1,4 +1,4 @@
-//! Drawing rows by the [`Leases`] in the newest seal. All that a peer keeps itself is what it has drawn since.
+//! Drawing rows by the leases of one data set in the newest seal. All that a peer keeps itself is what it has drawn since.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use rangemap::RangeSet;
 use super::{Batch, MAX_TRIES};
 use crate::types::ids::{Epoch, PeerKey};
 use crate::types::roster::Roster;
-use crate::types::seal::{Leases, Seal, seats_by_key};
+use crate::types::seal::{Seal, SetLeases, seats_by_key};
 
 /// So many stretches that were drawn and never computed are remembered in a pass.
 const MOST_DRAWN: usize = 1 << 16;
@@ -19,7 +19,8 @@ const MOST_DRAWN: usize = 1 << 16;
 const OPEN_EPOCHS: u64 = 2;
 
 pub(super) struct Leased {
-    count: u64,
+    /// The data set's.
+    pub ids: Range<u64>,
     /// Whether it has had a lease in this life.
     has_begun: bool,
     /// That of the newest seal.
@@ -41,10 +42,10 @@ pub(super) struct Leased {
 }
 
 impl Leased {
-    pub fn new(count: u64) -> Self {
+    pub fn new(ids: Range<u64>) -> Self {
         let (unused, drawn, own, unsealed, tries) = Default::default();
         Self {
-            count,
+            ids,
             has_begun: false,
             sealed: Epoch(0),
             unused,
@@ -58,9 +59,9 @@ impl Leased {
     }
 
     /// Goes by these leases from now on. They are a seal's, or those of a later round on it that has this roster.
-    pub fn follow(&mut self, seal: &Seal, leases: &Leases, roster: &Roster, own: Option<PeerKey>) {
+    pub fn follow(&mut self, seal: &Seal, leases: &SetLeases, roster: &Roster, own: Option<PeerKey>) {
         let seat = own.and_then(|own| seats_by_key(roster).remove(&own));
-        self.unused = BTreeMap::from([(leases.pass() + 1, std::iter::once(0..self.count).collect())]);
+        self.unused = BTreeMap::from([(leases.pass() + 1, std::iter::once(self.ids.clone()).collect())]);
         (self.sealed, self.own, self.next_own) = (seal.epoch, Vec::new(), 0);
         for (pass, holder, ids) in leases.unused() {
             self.own.extend((seat.is_some() && holder == seat).then(|| (pass, ids.clone())));
@@ -153,7 +154,7 @@ impl Leased {
             }
         }
         self.drawn.remove(&next_pass);
-        (next_pass, rng.random_range(0..self.count)..self.count)
+        (next_pass, rng.random_range(self.ids.clone())..self.ids.end)
     }
 
     pub fn on_computed(&mut self, tag: Epoch, batch: &[Range<u64>]) {

@@ -6,6 +6,7 @@
 
 mod lane;
 mod leased;
+mod mixed;
 mod pass;
 mod shuffle;
 #[cfg(test)]
@@ -15,14 +16,15 @@ use std::ops::Range;
 
 use lane::Lane;
 pub use lane::Seating;
-use leased::Leased;
+use mixed::Mixed;
 use pass::Pass;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shuffle::Shuffle;
 use swarmstep_tensor::Hash;
 
-use crate::types::charter::{Charter, Staleness};
+use crate::types::charter::mixture::MAX_ROWS;
+use crate::types::charter::{Charter, MAX_DATA_SETS, Staleness};
 use crate::types::contribution::MAX_GAPS;
 use crate::types::ids::{Epoch, PeerKey, Samples};
 use crate::types::roster::Roster;
@@ -72,7 +74,7 @@ pub struct Rows {
     /// The epoch and the hash of the newest seal that it has taken in, and whether that or its round seats this peer.
     newest: Option<(Epoch, Hash, bool)>,
     /// If there is one, it chooses the rows.
-    leased: Option<Leased>,
+    leased: Option<Mixed>,
     /// Or else this does. With neither, the lanes do.
     pass: Option<Pass>,
     /// The next id to draw.
@@ -144,9 +146,10 @@ impl Rows {
         self.count
     }
 
-    /// The row that a sample id stands for, on every peer of the run.
+    /// The row that a sample id stands for, on every peer of the run. That of an added data set has its number in it.
     pub fn row(&self, id: u64) -> Option<u64> {
-        (id < self.count).then(|| self.shuffle.as_ref().map_or(id, |shuffle| shuffle.at(id)))
+        let is_added = self.shuffle.is_none() && (1..MAX_DATA_SETS as u64).contains(&(id / MAX_ROWS));
+        (id < self.count || is_added).then(|| self.shuffle.as_ref().map_or(id, |shuffle| shuffle.at(id)))
     }
 
     /// The peer has been handed a batch with this tag.
@@ -189,7 +192,8 @@ impl Rows {
     /// Takes in the leases of a round's parent. A peer that a view change has seated has none there, so all such peers
     /// work out those that a seal with the round's roster would have.
     fn follow_round(&mut self, Seating { parent, roster, target, version, .. }: &Seating) {
-        let Some(terms) = LeaseTerms::of(self.is_declared.then_some(self.count), *target, *version) else {
+        let mixture = parent.eras.leases.as_ref().and_then(|leases| leases.terms().mixture);
+        let Some(terms) = LeaseTerms::of(self.is_declared.then_some(self.count), *target, *version, mixture) else {
             return self.leased = None;
         };
         let is_known = |(epoch, hash, is_seated)| epoch > parent.epoch || hash == parent.hash() && is_seated;
@@ -203,7 +207,7 @@ impl Rows {
 
     fn follow(&mut self, seal: &Seal, leases: &Leases, roster: &Roster) {
         (self.newest, self.pass) = (Some((seal.epoch, seal.hash(), self.is_in(roster))), None);
-        self.leased.get_or_insert_with(|| Leased::new(self.count)).follow(seal, leases, roster, self.own);
+        self.leased.get_or_insert_default().follow(seal, leases, roster, self.own);
     }
 
     fn is_in(&self, roster: &Roster) -> bool {
@@ -306,7 +310,9 @@ impl Rows {
                 }
                 joins
             });
-            self.gaps += used.len().saturating_sub(stint.used.len().max(1)) as u64;
+            // Each data set's first rows are no gap.
+            let sets = used.chunk_by(|one, next| one.start / MAX_ROWS == next.start / MAX_ROWS).count();
+            self.gaps += used.len().saturating_sub(stint.used.len().max(sets)) as u64;
             self.kept += samples;
             stint.used = used;
             self.leased.iter_mut().for_each(|leased| leased.on_computed(stint.tag, ids));

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Decay, Format, Hash, LocalSteps, Stage};
 
+use super::mixture::{AddedData, MAX_DATA_SETS, MAX_ROWS, Weights};
 use super::{Charter, Settings, Shape};
 use crate::types::bounded;
 use crate::types::ids::{Epoch, PeerKey, Samples};
@@ -79,6 +80,10 @@ pub enum Change {
     LossTolerance(Option<f64>),
     /// The [digest](super::JobText::digest) of the text that replaces the job's script or its sources. `None` is the charter's.
     Job(Option<Hash>),
+    /// Adds a data set to a job's shards, or gives one that it has added other sources.
+    Data(AddedData),
+    /// The weights of the data sets.
+    Mix(Weights),
 }
 
 /// One change, and the first epoch that it is meant for.
@@ -108,7 +113,7 @@ impl Amendment {
 
     /// Whether both are of one setting, and for one epoch.
     pub fn is_twin_of(&self, other: &Self) -> bool {
-        self.from == other.from && discriminant(&self.change) == discriminant(&other.change)
+        self.from == other.from && self.change.is_like(other.change)
     }
 }
 
@@ -144,6 +149,10 @@ pub enum AmendmentError {
     LossTolerance,
     #[error("this run has no job, so its volunteers run programs of their own: send them the new one")]
     NoJob,
+    #[error("only a run with `shards` under [job] can have other data, and {} more data sets at most", MAX_DATA_SETS - 1)]
+    Data,
+    #[error("data cannot be added to an open run, which deals strangers the rows of its first data set only")]
+    DataForStrangers,
 }
 
 impl Change {
@@ -155,6 +164,7 @@ impl Change {
         let fewest_samples = charter.model.local_steps().map_or(1, |local| local.fewest_samples());
         let most_rows = Charter::largest_batch(charter.original().target, charter.rows);
         let is_rate = |rate: f64| (0.0..f64::INFINITY).contains(&rate);
+        let has_shards = charter.clauses.preshuffled && charter.rows.is_some_and(|rows| rows <= MAX_ROWS);
         let (is_sound, error) = match self {
             Self::PeakRate(rate) => (rate > 0.0 && charter.model.bears_rate(rate), AmendmentError::Rate),
             Self::Curve { decay, .. } => (decay.is_valid(), AmendmentError::Curve),
@@ -174,6 +184,13 @@ impl Change {
             Self::BatchSize(Some(rows)) => ((1..=most_rows).contains(&rows), AmendmentError::BatchSize(most_rows)),
             Self::LossTolerance(Some(share)) => (share > 0.0 && share <= 1.0, AmendmentError::LossTolerance),
             Self::Job(_) => (charter.clauses.job.is_some(), AmendmentError::NoJob),
+            // A stranger's whole contribution would be refused once it had used up its lease of any one data set.
+            Self::Data(_) if charter.is_open() => (false, AmendmentError::DataForStrangers),
+            Self::Data(AddedData { set, rows, .. }) => {
+                let fits = (1..MAX_DATA_SETS).contains(&set.into()) && (1..=MAX_ROWS).contains(&rows);
+                (has_shards && fits, AmendmentError::Data)
+            }
+            Self::Mix(_) => (has_shards, AmendmentError::Data),
             Self::BatchSize(None) | Self::LossTolerance(None) => return Ok(()),
             Self::WarmupSteps(_) | Self::StableSteps(_) | Self::Shape(_) | Self::Withdraw(_) => return Ok(()),
             Self::Codec(_) | Self::ClipNorm(None) | Self::Halt(_) | Self::Version(_) => return Ok(()),
@@ -190,7 +207,24 @@ impl Change {
             Halt(_) | Version(_) => 3000,
             WarmupSteps(_) | StableSteps(_) | Shape(_) | DecaySteps(_) | FinalRate(_) => 3001,
             CoolDown { .. } | Withdraw(_) => 3001,
-            BatchSize(_) | LossTolerance(_) | Job(_) => 3003,
+            BatchSize(_) | LossTolerance(_) | Job(_) | Data(_) | Mix(_) => 3003,
+        }
+    }
+
+    /// The digest of the [text](super::JobText) that it names.
+    pub fn text(self) -> Option<Hash> {
+        match self {
+            Self::Job(digest) => digest,
+            Self::Data(added) => Some(added.sources),
+            _ => None,
+        }
+    }
+
+    /// Whether both are of one setting.
+    pub fn is_like(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::Data(one), Self::Data(other)) => one.set == other.set,
+            _ => discriminant(&self) == discriminant(&other),
         }
     }
 
@@ -239,14 +273,14 @@ impl Amendments {
 
     /// The digests of the job's texts that are in force at an `epoch`, or will be later.
     pub fn jobs_from(&self, epoch: Epoch) -> Vec<Hash> {
-        let mut digests = Vec::new();
+        let mut changes = Vec::<Change>::new();
         for at in Amendment::in_order(&self.list, |_| true) {
-            if let Amendment { from, change: Change::Job(digest) } = self.list[at] {
-                digests.retain(|_| from > epoch);
-                digests.extend(digest);
+            if let Amendment { from, change: change @ (Change::Job(_) | Change::Data(_)) } = self.list[at] {
+                changes.retain(|earlier| from > epoch || !earlier.is_like(change));
+                changes.push(change);
             }
         }
-        digests
+        changes.into_iter().filter_map(Change::text).collect()
     }
 
     /// Whether it has all of `earlier`, and so was signed with those in mind.

@@ -3,6 +3,7 @@
 mod amendments;
 mod clauses;
 mod job_text;
+pub(crate) mod mixture;
 mod settings;
 pub(crate) mod uploads;
 
@@ -14,6 +15,7 @@ use swarmstep_tensor::{Codec, Format, Hash, Model, Shard, Stage};
 pub use self::amendments::{Amended, Amendment, AmendmentError, Amendments, Change, Halt, MAX_AMENDMENTS};
 pub use self::clauses::Clauses;
 pub use self::job_text::JobText;
+pub use self::mixture::{AddedData, MAX_DATA_SETS, Mixture, Weights};
 pub use self::settings::{Settings, Shape};
 use super::ids::{PeerKey, Samples};
 use super::payload::{Manifest, Payload};

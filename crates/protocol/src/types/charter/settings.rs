@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Decay, Hash, Schedule};
 
-use super::{Amendment, Change, Charter, Clauses, Halt};
+use super::{AddedData, Amendment, Change, Charter, Clauses, Halt, MAX_DATA_SETS, Mixture, Weights};
 use crate::types::ids::Samples;
 
 /// How the rate falls after the warm-up.
@@ -53,6 +53,8 @@ pub struct Settings {
     pub batch_size: Option<u64>,
     pub loss_tolerance: Option<f64>,
     pub job: Option<Hash>,
+    pub added: [Option<AddedData>; MAX_DATA_SETS],
+    pub weights: Weights,
 }
 
 impl Settings {
@@ -71,6 +73,8 @@ impl Settings {
             batch_size,
             loss_tolerance,
             job: None,
+            added: [None; MAX_DATA_SETS],
+            weights: Mixture::FIRST_WEIGHTS,
         }
     }
 
@@ -93,9 +97,9 @@ impl Settings {
     }
 
     /// Each of them, as the change that would set it.
-    pub fn values(self) -> [Change; 11] {
+    pub fn values(self) -> Vec<Change> {
         let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
-        [
+        let values = [
             Change::PeakRate(peak_rate),
             Change::Curve { warmup_steps, decay },
             Change::Target(self.target),
@@ -107,7 +111,16 @@ impl Settings {
             Change::Job(self.job),
             Change::Halt(self.halt),
             Change::Version(self.version),
-        ]
+        ];
+        let added = self.added.into_iter().flatten().map(Change::Data);
+        values.into_iter().chain(added).chain([Change::Mix(self.weights)]).collect()
+    }
+
+    /// The data sets, if any has been added to those of the `charter`.
+    pub fn mixture(&self, charter: &Charter) -> Option<Mixture> {
+        let mut rows = self.added.map(|it| it.map_or(0, |it| it.rows));
+        rows[0] = charter.rows.filter(|_| self.added.iter().any(Option::is_some))?;
+        Some(Mixture { rows, weights: self.weights })
     }
 
     /// The value of the setting that a `change` is of, if it has one.
@@ -120,7 +133,7 @@ impl Settings {
             Change::DecaySteps(_) => decay.fall().map(|(_, steps, _)| Change::DecaySteps(steps)),
             Change::FinalRate(_) => decay.fall().map(|(.., share)| Change::FinalRate(share * peak_rate)),
             Change::CoolDown { .. } => Some(Change::Curve { warmup_steps, decay }),
-            _ => self.values().into_iter().find(|it| std::mem::discriminant(it) == std::mem::discriminant(&change)),
+            _ => self.values().into_iter().find(|it| it.is_like(change)),
         }
     }
 
@@ -140,6 +153,10 @@ impl Settings {
             Change::ClipNorm(norm) => self.clip_norm = norm,
             Change::CheckpointEvery(epochs) => self.checkpoint_every = epochs,
             Change::Job(digest) => self.job = digest,
+            Change::Data(added) => {
+                self.added.get_mut(usize::from(added.set)).into_iter().for_each(|it| *it = Some(added))
+            }
+            Change::Mix(weights) => self.weights = weights,
             Change::BatchSize(rows) => self.batch_size = rows,
             Change::LossTolerance(share) => self.loss_tolerance = share,
             // Even an ended run skips to the epoch of a peer that has trained apart, and a pause may be set for that.

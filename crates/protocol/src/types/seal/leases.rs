@@ -12,9 +12,10 @@ use std::sync::Arc;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use super::Update;
+use super::{Course, Update};
 use crate::types::bounded;
-use crate::types::charter::Charter;
+use crate::types::charter::mixture::MAX_ROWS;
+use crate::types::charter::{Charter, MAX_DATA_SETS, Mixture};
 use crate::types::ids::{PeerKey, Samples, Seat};
 use crate::types::roster::{MAX_ROSTER, Roster};
 
@@ -40,13 +41,34 @@ const MAX_LEASES: usize = SPARE_LEASES + LEASES_PER_MEMBER * MAX_ROSTER;
 pub(crate) struct LeaseTerms {
     rows: u64,
     target: Samples,
+    pub mixture: Option<Mixture>,
 }
 
 impl LeaseTerms {
-    /// `None` if a seal with these settings has no leases.
-    pub fn of(rows: Option<u64>, target: Samples, version: u32) -> Option<Self> {
-        let rows = rows.filter(|rows| version >= 3003 && *rows >= Charter::fewest_dealt_rows(target))?;
-        Some(Self { rows, target })
+    /// `None` if a seal with these settings has no leases. A small data set that is by itself is shared out in lanes.
+    pub fn of(rows: Option<u64>, target: Samples, version: u32, mixture: Option<Mixture>) -> Option<Self> {
+        let rows =
+            rows.filter(|rows| version >= 3003 && (*rows >= Charter::fewest_dealt_rows(target) || mixture.is_some()))?;
+        Some(Self { rows, target, mixture })
+    }
+
+    /// Those of a seal with this course, after so many updates. Its mixture is the one that the next epoch draws from.
+    pub fn in_seal(charter: &Charter, course: &Course, closed: u64) -> Option<Self> {
+        let (settings, next) = (course.settings(charter, closed), course.settings(charter, closed.saturating_add(1)));
+        Self::of(charter.rows, settings.target, settings.version, next.mixture(charter))
+    }
+
+    pub fn data_sets(&self) -> Mixture {
+        self.mixture.unwrap_or(Mixture::of_one(self.rows))
+    }
+
+    pub fn shares(&self) -> [u64; MAX_DATA_SETS] {
+        self.data_sets().shares(self.target)
+    }
+
+    /// The numbers of the data sets.
+    fn sets(&self) -> impl Iterator<Item = usize> {
+        (0..MAX_DATA_SETS).filter(|&set| self.data_sets().rows[set] > 0)
     }
 }
 
@@ -62,10 +84,18 @@ struct Lease {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Unused(#[serde(deserialize_with = "bounded::list::<MAX_LEASES, _, _, _>")] Arc<[Lease]>);
 
-/// The rows that a seal's history has yet to use, and who holds them. Its size follows from the roster's alone.
+/// The rows that a seal's history has yet to use, and who holds them. Its size follows from the roster's alone, for each data set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leases {
     terms: LeaseTerms,
+    /// For each data set that the terms have.
+    #[serde(deserialize_with = "bounded::list::<MAX_DATA_SETS, _, _, _>")]
+    sets: Arc<[SetLeases]>,
+}
+
+/// Those of one data set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SetLeases {
     /// The number of the newest pass, from 1.
     pass: u64,
     /// How many samples have been counted since that began though their rows were used.
@@ -85,17 +115,65 @@ impl Leases {
         update: Option<&Update>,
         roster: &Roster,
     ) -> Self {
-        let (seats, members) = (seats_by_key(roster), roster.0.len());
+        let sets = terms.sets().map(|set| SetLeases::next(terms, set, parent, update, roster)).collect();
+        Self { terms, sets }
+    }
+
+    pub(crate) fn terms(&self) -> LeaseTerms {
+        self.terms
+    }
+
+    /// Those of the data set with this number.
+    pub(crate) fn of(&self, set: usize) -> Option<&SetLeases> {
+        self.sets.get(self.terms.sets().position(|it| it == set)?)
+    }
+
+    /// What a packed seal has in their place, if they follow from its parent's.
+    pub(super) fn left_out(&self) -> Self {
+        Self { terms: self.terms, sets: Arc::default() }
+    }
+
+    /// If they are [`left_out`](Self::left_out), the terms by which to work them out. Nobody has checked those yet.
+    pub(super) fn terms_if_left_out(&self) -> Option<LeaseTerms> {
+        let LeaseTerms { rows, target, mixture } = self.terms;
+        let are_apart = mixture.is_none_or(|it| it.rows.iter().all(|&rows| rows <= MAX_ROWS));
+        Some(self.terms).filter(|_| self.sets.is_empty() && rows > 0 && target <= Charter::MAX_TARGET && are_apart)
+    }
+
+    /// Whether they can be those of a seal with this roster, whatever its parent. Their terms have been checked.
+    pub(super) fn are_well_formed(&self, roster: &Roster) -> bool {
+        let mut pairs = self.terms.sets().zip(self.sets.iter());
+        self.sets.len() == self.terms.sets().count()
+            && pairs.all(|(set, leases)| leases.are_well_formed(self.terms.data_sets().ids(set), roster))
+    }
+}
+
+impl SetLeases {
+    fn next(
+        terms: LeaseTerms,
+        set: usize,
+        parent: Option<(&Leases, &Roster)>,
+        update: Option<&Update>,
+        roster: &Roster,
+    ) -> Self {
+        let (seats, members, all) = (seats_by_key(roster), roster.0.len(), terms.data_sets().ids(set));
         let mut paces = vec![0; members];
         // A newcomer's is half the mean, since a pace rises faster than it falls.
-        let first_pace = (terms.target.0 * PACE_PARTS).div_ceil(2 * members.max(1) as u64);
+        let pace =
+            (u128::from(terms.target.0 * PACE_PARTS) * u128::from(terms.shares()[set])).div_ceil(Mixture::WHOLE.into());
+        let first_pace = (pace as u64).div_ceil(2 * members.max(1) as u64);
         seats.values().for_each(|seat| paces[seat.0 as usize] = first_pace);
-        let (mut pass, mut repeats, mut open) = (1, 0, [Pool::default(), Pool::whole(terms.rows)]);
-        if let Some((parent, before)) = parent.filter(|(parent, _)| parent.terms.rows == terms.rows) {
+        let (mut pass, mut repeats, mut open) = (1, 0, [Pool::default(), Pool::whole(all.clone())]);
+        let parent = parent.filter(|(parent, _)| parent.terms.data_sets().ids(set) == all);
+        let had_share = parent.is_some_and(|(parent, _)| parent.terms.shares()[set] > 0);
+        if let Some((parent, before)) = parent.and_then(|(parent, before)| Some((parent.of(set)?, before))) {
             let mut moves = vec![None; before.0.len()];
             for (key, Seat(old)) in seats_by_key(before) {
                 let Some(&seat) = seats.get(&key) else { continue };
-                (moves[old as usize], paces[seat.0 as usize]) = (Some(seat), parent.paces[old as usize]);
+                moves[old as usize] = Some(seat);
+                if had_share {
+                    paces[seat.0 as usize] = parent.paces[old as usize];
+                }
             }
             (pass, repeats) = (parent.pass, parent.repeats);
             open = parent.unused.each_ref().map(|unused| Pool::of(unused, &moves));
@@ -109,7 +187,7 @@ impl Leases {
                     .spans
                     .iter()
                     .map(|span| &span.samples)
-                    .filter(|ids| !ids.is_empty() && ids.end <= terms.rows)
+                    .filter(|ids| !ids.is_empty() && all.start <= ids.start && ids.end <= all.end)
                 {
                     repeats = repeats.saturating_add(strike(&mut open, ids, user));
                     user.into_iter()
@@ -128,26 +206,12 @@ impl Leases {
         older.share_out(&paces);
         let (is_short, left) = (!newer.share_out(&paces), newer.rows());
         // Rows that nobody can read are never used. Trainers then repeat others, and that ends the pass too.
-        if is_short && left <= terms.rows / 2 || repeats >= left {
+        if is_short && left <= len(&all) / 2 || repeats >= left {
             (pass, repeats) = (pass.saturating_add(1), 0);
-            older = std::mem::replace(&mut newer, Pool::whole(terms.rows).into_queues(members, most));
+            older = std::mem::replace(&mut newer, Pool::whole(all.clone()).into_queues(members, most));
             newer.share_out(&paces);
         }
-        Self { terms, pass, repeats, paces: paces.into(), unused: [older, newer].map(Queues::into_unused) }
-    }
-
-    pub(crate) fn terms(&self) -> LeaseTerms {
-        self.terms
-    }
-
-    /// What a packed seal has in their place, if they follow from its parent's. No seal has pass 0.
-    pub(super) fn left_out(&self) -> Self {
-        Self { terms: self.terms, pass: 0, repeats: 0, paces: Arc::default(), unused: Default::default() }
-    }
-
-    /// If they are [`left_out`](Self::left_out), the terms by which to work them out. Nobody has checked those yet.
-    pub(super) fn terms_if_left_out(&self) -> Option<LeaseTerms> {
-        Some(self.terms).filter(|terms| self.pass == 0 && terms.rows > 0 && terms.target <= Charter::MAX_TARGET)
+        Self { pass, repeats, paces: paces.into(), unused: [older, newer].map(Queues::into_unused) }
     }
 
     /// The number of the newest pass over the data set, from 1.
@@ -166,12 +230,11 @@ impl Leases {
         passes.flat_map(|(pass, unused)| unused.0.iter().map(move |lease| (pass, lease.holder, lease.ids.clone())))
     }
 
-    /// Whether they can be those of a seal with this roster, whatever its parent.
-    pub(super) fn are_well_formed(&self, roster: &Roster) -> bool {
+    fn are_well_formed(&self, set: Range<u64>, roster: &Roster) -> bool {
         let is_sound = |unused: &Unused| {
             let mut all = Vec::from_iter(unused.0.iter().map(|lease| &lease.ids));
             all.sort_by_key(|ids| ids.start);
-            all.iter().all(|ids| !ids.is_empty() && ids.end <= self.terms.rows)
+            all.iter().all(|ids| !ids.is_empty() && set.start <= ids.start && ids.end <= set.end)
                 && all.windows(2).all(|pair| pair[0].end <= pair[1].start)
                 && unused.0.iter().filter_map(|lease| lease.holder).all(|seat| (seat.0 as usize) < roster.0.len())
         };
@@ -213,8 +276,8 @@ struct Pool {
 }
 
 impl Pool {
-    fn whole(rows: u64) -> Self {
-        Self { ids: RangeMap::from_iter([(0..rows, (None, 0))]), ..Self::default() }
+    fn whole(ids: Range<u64>) -> Self {
+        Self { ids: RangeMap::from_iter([(ids, (None, 0))]), ..Self::default() }
     }
 
     /// `moves` has the new seat of each of the old.

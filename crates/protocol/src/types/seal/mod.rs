@@ -21,7 +21,7 @@ pub use self::ancestry::Ancestry;
 pub use self::course::{Course, Onset};
 pub(crate) use self::foldable::Foldable;
 pub use self::leases::Leases;
-pub(crate) use self::leases::{LeaseTerms, seats_by_key};
+pub(crate) use self::leases::{LeaseTerms, SetLeases, seats_by_key};
 use self::packed::Changes;
 pub use self::packed::{PackedProposal, PackedSeal};
 use super::bounded;
@@ -255,7 +255,7 @@ impl UncheckedProposal {
         }
         let (state, settings) = (body.state.root(), course.settings(charter, body.closed));
         let leases = body.eras.leases.as_ref();
-        if leases.map(Leases::terms) != LeaseTerms::of(charter.rows, settings.target, settings.version)
+        if leases.map(Leases::terms) != LeaseTerms::in_seal(charter, course, body.closed)
             || leases.is_some_and(|leases| !leases.are_well_formed(&body.roster))
         {
             return Err(SealError::Malformed);

@@ -4,7 +4,7 @@ use swarmstep_tensor::Hash;
 
 use super::AnchorLog;
 use crate::types::anchor::{Anchor, Proof};
-use crate::types::charter::{Amendments, Change, JobText};
+use crate::types::charter::{Amendments, JobText};
 use crate::types::ids::PeerKey;
 use crate::types::seal::Seal;
 
@@ -28,7 +28,7 @@ impl AnchorLog {
     /// The same for a text, if its amendments name that.
     pub(crate) fn keep_job_text(&mut self, text: JobText) {
         let digest = text.digest();
-        let is_named = self.amendments.list().iter().any(|it| it.change == Change::Job(Some(digest)));
+        let is_named = self.amendments.list().iter().any(|it| it.change.text() == Some(digest));
         if is_named && self.job_texts.insert(digest, text.clone()).is_none() {
             self.write_record(Proof::Job(text));
         }
