@@ -81,6 +81,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [faulty-gradients](faulty-gradients.md) | leaving out a faulty machine, and not a hard example |
 | [unused-rows](unused-rows.md) | keeping a codec's noise out of rows that no sample uses |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
+| [sharding](sharding.md) | tokenizing on all cores and machines, and going on after a kill |
+| [mixtures](mixtures.md) | adding data to a run that goes on, and hearing that volunteers lack it |
 | [row-leases](row-leases.md) | seals that say which rows are unused, so that restarts repeat none |
 | [missing-seals](missing-seals.md) | fetching the seals that a peer's log lacks, and counting nothing that is unproved |
 | [one-peer-a-machine](one-peer-a-machine.md) | the ranks of a `torch.distributed` job as one peer |

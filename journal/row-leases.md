@@ -70,4 +70,4 @@ We took 4, 1/4 and half, but kept the fall of 1/16, so that slow machines keep t
 
 - Passes blur into each other by a few targets. So a data set of under 100 targets has a lower share: with restarts, 93 to 98% on 40 targets and 91 to 97% on 16, as first tuned. One of under 16 has [lanes](distinct-rows.md) and no passes.
 - A member that drops out of the roster may get another lease when it is back, and then fetches another shard.
-- A run that is upgraded begins a new pass. So would a change of `rows`: an amendment that adds data should add its ids to the open pass in `Leases::next`, and needs a shuffle that keeps the old ids' rows.
+- A run that is upgraded begins a new pass. Data that an amendment adds has [leases of its own](mixtures.md).

@@ -19,7 +19,8 @@ pub fn translate(run: &Forecast, from: Epoch, added: &[Amendment]) -> Result<Vec
         return Err(Mistake::NeedsUpgrade);
     }
     let (of_curve, others): (Vec<Amendment>, Vec<_>) = added.iter().partition(|it| it.change.is_of_curve());
-    let [peak, curve, ..] = run.with(added).settings_at(from).values();
+    let values = run.with(added).settings_at(from).values();
+    let (peak, curve) = (values[0], values[1]);
     let is_peak_new = run.with(&others).settings_at(from).value_of(peak) != Some(peak);
     let changes = is_peak_new.then_some(peak).into_iter().chain((!of_curve.is_empty()).then_some(curve));
     Ok(others.into_iter().chain(changes.map(|change| Amendment { from, change })).collect())
