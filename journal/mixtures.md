@@ -26,10 +26,19 @@ Only the last was built.
 
     cargo test -p swarmstep-protocol --test hostile passes::added -- --show-output
 
-RESULTS
+In virtual time, eight trainers that differ tenfold each restart every 15 epochs or so. Two data sets are added, and the weights change three times. One seed at each staleness:
+
+| weights | shares of the counted samples, in the run that is further off |
+| --- | --- |
+| 70, 30 | 70.05%, 29.95% |
+| 1, 0, 1 | 50.12%, 0, 49.88% |
+| 5, 4, 1 | 50.06%, 39.90%, 10.04% |
+
+Across all those changes, 99.0% to 99.7% of each data set's first pass was distinct, as in a run with one. Leases took up to 148 bytes a member in a stored seal, with three data sets.
 
 ## What it does not give
 
+- An open run cannot add data. A stranger's whole contribution would be refused once it had used up its lease of one data set.
 - Only a job with shards can add data, and a run cannot begin with a mixture. Amend it before anybody trains.
 - A new data set reaches a trainer with the next seal, so at staleness 1 the shares hold an epoch late.
 - `eval` and `--held-out` refuse the run's first shards as held-out text, and not added ones.

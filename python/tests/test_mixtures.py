@@ -67,7 +67,7 @@ class Run:
         text_of = dict(line.split() for line in (self.folder / "rows.log").read_text().split("\n")[:-1])
         texts = {}
         for seal in self.first.seals():
-            spans = [span.samples for it in seal.contributions for span in it.spans]
+            spans = [span.ids for it in seal.contributions for span in it.spans]
             texts[seal.epoch] = [text_of[str(sample)] for samples in spans for sample in samples]
         return texts
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from ..errors import JobError, SwarmstepError
-from . import description, extras, texts, tokenizing
+from . import description, extras, other_text, texts, tokenizing
 from .description import INDEX_FILE, MAX_JOB_BYTES, Index, Job, LanguageModel, Script
 from .sources import NotThere, Unavailable, is_url, read, url_of
 from .sources import read_index as fetch_index
@@ -70,12 +70,10 @@ def check_part(request: str) -> str:
         for source in sources:
             check_source(source, job.index)
         return json.dumps(sources)
-    from . import held_out
-
     index = read_index(folder := Path(asked["added"]))
     if (folder / INDEX_FILE).stat().st_size > MAX_JOB_BYTES:
         raise JobError(f"the index in {folder} is over 8 MB: use a larger --shard-size")
-    held_out.check_other_text(index, folder, job)
+    other_text.check(index, folder, job)
     for source in sources:
         check_source(source, index, is_added=True)
     if not any(map(is_url, sources)):
