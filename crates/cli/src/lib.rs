@@ -55,7 +55,7 @@ pub enum Command {
     /// Expel a volunteer from the running swarm
     Revoke(revoke::Command),
     /// Change the settings of the running swarm, or pause, resume or end the run
-    Amend(amend::Command),
+    Amend(Box<amend::Command>),
     /// Let the voters who are online go on without the others. Without --force it gives up nothing saved
     Recover(orders::Recover),
     /// Take the run back to an earlier saved checkpoint, and undo all training since

@@ -41,7 +41,7 @@ class Mixture:
             self._look()
         for number, some in groupby(numbers, lambda it: it // _MAX_ROWS):
             shards = self._open(number)
-            if (rows := shards and shards.rows([it % _MAX_ROWS for it in some])) is None:
+            if shards is None or (rows := shards.rows([it % _MAX_ROWS for it in some])) is None:
                 self._wanted, self._failing_since = number, min(self._failing_since, now)
                 return None
             parts.append(rows)

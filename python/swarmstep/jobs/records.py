@@ -133,8 +133,8 @@ def of_json(lines: Iterator[str], path: Path, column: str, check: Callable[[str,
                 check(whole, place)
                 try:
                     records = json.loads(whole)
-                except json.JSONDecodeError as error:
-                    raise _no_json(path, number + error.lineno - 1, error) from None
+                except json.JSONDecodeError as later:
+                    raise _no_json(path, number + later.lineno - 1, later) from None
             elif line.endswith("\n"):
                 records = _no_json(path, number, error)
             else:

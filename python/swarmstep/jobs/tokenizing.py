@@ -81,7 +81,7 @@ class _Framing(Encoder):
     def encode(self, pieces: Sequence[Piece], is_inside_a_document: bool) -> tuple[bytes, Tally]:
         """A text may spell out its own start and end tokens. Those are not doubled."""
         texts, framed, spelling, is_inside = [text for text, _ in pieces], list[int](), 0, is_inside_a_document
-        end_token, start, text = self.end_token and self.end_token[0], self.start, "\n".join(texts)
+        end_token, start, text = self.end_token[0] if self.end_token else None, self.start, "\n".join(texts)
         unknown = -text.count(self.unknown_token[1]) if self.unknown_token else 0
         for ids, (_, ends) in zip(self.ids(texts), pieces, strict=True):
             spelling += len(ids)

@@ -15,7 +15,8 @@ from typing import Any, TypeVar
 
 from ..errors import JobError
 
-_Item, _Result = TypeVar("_Item"), TypeVar("_Result")
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
 _DONE_HERE = 2
 """So few items are not worth a new process."""
 _WAITING_PER_WORKER = 2

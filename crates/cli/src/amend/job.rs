@@ -128,7 +128,8 @@ impl NewJob {
         let old_loop = "THIS SCRIPT SEEMS TO HAVE THE OLD LOOP, with step(), which this release refuses.";
         [(job.script().is_some(), consent), (job.has_old_loop(), old_loop)]
             .into_iter()
-            .filter_map(|(is, line)| is.then(|| line.into()))
+            .filter_map(|(is, line)| is.then_some(line))
+            .map(String::from)
             .collect()
     }
 }
