@@ -98,8 +98,8 @@ class _Framing(Encoder):
                 is_inside = False
         tokens = np.array(framed, f"<u{self.width}")
         letters = "".join(map(chr, np.bincount(np.frombuffer(text.encode("utf-32-le"), "<u4")).nonzero()[0]))
-        ends = text.count(self.end_token[1]) if self.end_token else 0
-        tally = Tally(len(tokens), int(tokens.max(initial=0)), spelling, unknown, ends, letters, is_inside)
+        spelled_out = text.count(self.end_token[1]) if self.end_token else 0
+        tally = Tally(len(tokens), int(tokens.max(initial=0)), spelling, unknown, spelled_out, letters, is_inside)
         return tokens.tobytes(), tally
 
 
