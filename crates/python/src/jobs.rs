@@ -21,6 +21,8 @@ const VISIT_PATIENCE: Duration = Duration::from_secs(5);
 const TEXT_PATIENCE: Duration = Duration::from_secs(20);
 /// `swarmstep train` puts the name of the job that it runs here, where a script's own processes find it too.
 pub const HELD_JOB: &str = "SWARMSTEP_JOB";
+/// What it puts there for a language model, whose job stays the same but for its data.
+pub const ANY_JOB: &str = "any";
 
 const NO_TEXT: &str = "the organiser has replaced the run's job, and no peer in reach has the new one: try again later, or ask \
     them to give that amendment again";

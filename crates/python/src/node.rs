@@ -111,7 +111,7 @@ impl PyNode {
             life,
             search_patience,
             no_route,
-            held_job,
+            held_job: held_job.filter(|name| name != jobs::ANY_JOB),
             hurried_at: OnceLock::new(),
             was_interrupted: AtomicBool::new(false),
         })

@@ -174,9 +174,9 @@ def _take_part(preview: Preview, given: argparse.Namespace, is_replaced: bool, i
             with standby.meanwhile(given.invitation, **settings):
                 pass
         return absence
+    # A model's trainer follows changes to its data without leaving.
+    os.environ[_HELD_JOB] = preview.job_name if isinstance(job, Script) else "any"
     if isinstance(job, Script):
-        # A model's trainer follows changes to its data without leaving.
-        os.environ[_HELD_JOB] = preview.job_name
         train = _script(preview, job, is_replaced)
     else:
         train = _language_model(preview, job, given, absence.pauses, is_back)
