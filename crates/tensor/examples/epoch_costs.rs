@@ -2,9 +2,11 @@
 //!
 //! `cargo run --release -p swarmstep-tensor --example epoch_costs [encode|sum|mean|muon|step...]`
 //!
-//! `THREADS` in the environment share each of Muon's matrices, and its figure is then wall time.
+//! `THREADS` in the environment share each of Muon's matrices, and its figure is then wall time. `CODEC` names another
+//! codec than `trellis`. With `WHITE=1` the gradient has no strong directions, as the lab's stand-in has none.
 
 use std::hint::black_box;
+use std::sync::LazyLock;
 use std::time::Instant;
 
 use rand::{RngExt, SeedableRng};
@@ -14,7 +16,8 @@ use swarmstep_tensor::{Chunk, Clip, Codec, Coded, Format, Model, Muon, Schedule,
 const PARAMETERS: f64 = 400e6;
 const CHUNK_LEN: usize = 256 << 10;
 const WIDTH: u64 = 1024;
-const CODEC: Codec = Codec::FACTORED;
+static CODEC: LazyLock<Codec> =
+    LazyLock::new(|| std::env::var("CODEC").map_or(Codec::TRELLIS, |name| name.parse().expect("a codec")));
 /// In a group.
 const PARTS: usize = 64;
 /// A fibre owner sums about a seventh of its group's chunks.
@@ -25,7 +28,7 @@ const GROUPS: usize = 13;
 fn main() {
     let asked: Vec<String> = std::env::args().skip(1).collect();
     let mut rng = ChaCha8Rng::seed_from_u64(0);
-    let chunks = [(); 16].map(|()| Chunk::from_values((0..CHUNK_LEN).map(|_| rng.random_range(-1.0..1.0)).collect()));
+    let chunks = [(); 16].map(|()| gradient(&mut rng));
     let pieces = [("encode", encode as fn(&[Chunk])), ("sum", sum), ("mean", mean), ("muon", muon), ("step", step)];
     println!("| work | median, s | least, s |\n| --- | --- | --- |");
     for (name, piece) in pieces {
@@ -33,6 +36,19 @@ fn main() {
             piece(&chunks);
         }
     }
+}
+
+/// Noise, and directions whose strengths fall as those of a transformer's gradient do.
+fn gradient(rng: &mut ChaCha8Rng) -> Chunk {
+    let mut uniform = |len: usize| Vec::from_iter((0..len).map(|_| rng.random_range(-1.0..1.0f32)));
+    let mut values = uniform(CHUNK_LEN);
+    for nth in 1..if std::env::var("WHITE").is_ok() { 0 } else { 32u8 } {
+        let (left, right) = (uniform(CHUNK_LEN / WIDTH as usize), uniform(WIDTH as usize));
+        for (row, left) in values.chunks_mut(WIDTH as usize).zip(left) {
+            row.iter_mut().zip(&right).for_each(|(value, right)| *value += 10.0 / f32::from(nth) * left * right);
+        }
+    }
+    Chunk::from_values(values)
 }
 
 /// Times `work` on so many `values`, for a peer that has this `share` of the model's.

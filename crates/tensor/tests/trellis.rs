@@ -93,6 +93,25 @@ fn errors_cancel_over_seeds_in_every_row() {
 }
 
 #[test]
+fn blocks_that_are_far_from_gaussian_have_no_bias_either() {
+    const TRIALS: u64 = 20_000;
+    // Each fills two blocks. The first one's floor is below what a block's integers can tell from zero.
+    let kinds: [fn(usize) -> f32; 3] = [
+        |at| [3.0, 3.0, 1.0, 1.0].get(at % 256).copied().unwrap_or(1e-3),
+        |at| if at % 256 < 2 { 1.0 } else { 0.01 },
+        |_| 1.0,
+    ];
+    for (case, kind) in kinds.into_iter().enumerate() {
+        let gradient = Gradient { values: (0..512).map(kind).collect(), row_starts: vec![0] };
+        let parts = Vec::from_iter((0..TRIALS).map(|seed| gradient.encode(SOME[0], seed).decode()));
+        let unbiased =
+            parts.iter().map(|part| error(part.values(), &gradient.values)).sum::<f64>() / TRIALS.pow(2) as f64;
+        let found = error(sum(&parts, Some(TRIALS as f32)).values(), &gradient.values);
+        assert!(found < 1.5 * unbiased, "case {case}: {found} against {unbiased}");
+    }
+}
+
+#[test]
 fn a_sum_says_how_much_noise_it_has() {
     let gradient = Gradient::default().with(256, 512, 0.5);
     let energy: f64 = gradient.values.iter().map(|value| f64::from(value * value)).sum();
