@@ -40,7 +40,7 @@ impl Format {
                 real(rest.costs().encode_ns + 2.0, if let Self::OneOf(_) = rest { 0.65 } else { 1.1 })
             }
             // The search takes a step for each bit, but finer rates have less else to do.
-            Self::Trellis(size) => real((1.7 + 2.4 * size.bits()).min(5.2), 0.48 + 0.07 * size.bits()),
+            Self::Trellis(size) => real((1.7 + 2.4 * size.bits()).min(5.2), 0.54 + 0.08 * size.bits()),
         };
         Costs { encode_ns, add_ns, decode_ns }
     }

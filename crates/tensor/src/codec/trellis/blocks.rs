@@ -1,9 +1,7 @@
 //! Values in blocks, each rotated at random and then written as a scale of one byte and a path through the trellis.
 //!
 //! Neighbouring blocks of one rate make up [tiles](super::tile). Values are dealt to a tile's blocks in turn, so a
-//! vector's lanes hold neighbours in memory. Each [`STRETCH`] of places begins one value later than the last, and ends with
-//! the values that it skipped, or a block would have only a few of a matrix's columns. A tile's bytes are each block's
-//! scale, and then the planes' halves likewise.
+//! vector's lanes hold neighbours in memory. A tile's bytes are each block's scale, and then the planes' halves likewise.
 
 use std::borrow::Cow;
 
@@ -12,7 +10,7 @@ use fearless_simd::{dispatch, f32x16, i16x32, i32x16};
 use serde::{Deserialize, Serialize};
 
 use super::path::{self, Costs, Levels, Planes};
-use super::rates::{MAX_BITS, MEMORY, PERIODS, Rate};
+use super::rates::{MAX_BITS, MEMORY, PERIODS, RATE_COUNT, Rate};
 use super::tile::{self, ACROSS, DEVIATION, GAIN, LANES, Side, Signs, TILE_LEN, Tile};
 use crate::codec::block::{Aligned, BLOCK_LEN};
 use crate::codec::level::level;
@@ -24,6 +22,8 @@ use crate::scratch::Scratch;
 const ROUNDER: f32 = (3 << 22) as f32;
 /// The values are about 1. A block with less energy counts as zeros.
 const LEAST_ENERGY: f32 = 1e-30;
+/// The deal starts afresh after so many places. Each stretch skips one value more than the last, and deals those at its
+/// end. A block would otherwise have only every 32nd column of a matrix.
 const STRETCH: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +98,9 @@ impl Blocks<'_> {
             let bytes = Rate::with(run.block_bytes)?.block_bytes();
             run.blocks.len().is_multiple_of(bytes).then(|| run.blocks.len() / bytes)
         };
-        (0.0..f32::INFINITY).contains(&self.step)
+        // Each run begins a tile, and so a run for each block would take 32 times as long to decode.
+        self.runs.len() <= RATE_COUNT
+            && (0.0..f32::INFINITY).contains(&self.step)
             && self.runs.iter().map(count).sum::<Option<usize>>() == Some(value_count.div_ceil(BLOCK_LEN))
     }
 
@@ -289,4 +291,18 @@ fn around(steps: f32, roll: u16) -> u8 {
     let shift = (steps as u32 | 16).ilog2() - 4;
     let rounded = f64::from(steps) / f64::from(1u32 << shift) + f64::from(roll) / 65536.0;
     (16 * shift + rounded as u32).min(u8::MAX.into()) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn more_runs_than_there_are_rates_are_refused() {
+        let holds = |count: usize| {
+            let runs = (0..count).map(|_| Run { block_bytes: 3, blocks: vec![0; 3].into() }).collect();
+            Blocks { step: 1.0, runs }.hold(count * BLOCK_LEN)
+        };
+        assert!(holds(RATE_COUNT) && !holds(RATE_COUNT + 1));
+    }
 }

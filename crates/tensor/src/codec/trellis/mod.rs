@@ -1,4 +1,5 @@
-//! The trellis formats, which put a fixed number of bytes where they take away the most noise. See journal/trellis.md.
+//! The trellis formats, which put a fixed number of bytes where they take away the most noise. See journal/trellis.md,
+//! and journal/cheaper-arithmetic.md for their speed.
 //!
 //! A chunk is cut into [matrices](matrix). Each may send a few strong directions apart. What the *decoded* factors leave
 //! is divided by a unit for its row and one for its column. Rows of zeros are left out, and the others are

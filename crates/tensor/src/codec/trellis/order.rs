@@ -108,10 +108,10 @@ impl Order {
         let least_bytes = mean_bytes.saturating_sub(MOST_BELOW_MEAN).max(mean_bytes / 2);
         let coarsest = RATES.partition_point(|rate| rate.block_bytes() < least_bytes).min(RATES.len() - 1);
         // A block moves to the next rate if that takes more than `price` off the error for each byte.
-        let gain = |[rate, next]: &[Rate; 2]| {
+        let gain = |(rate, next): (&Rate, &Rate)| {
             f64::from(rate.variance() - next.variance()) / (next.block_bytes() - rate.block_bytes()) as f64
         };
-        let gains = Vec::from_iter(RATES[coarsest..].array_windows().map(gain));
+        let gains = Vec::from_iter(RATES[coarsest..].iter().zip(&RATES[coarsest + 1..]).map(gain));
         let at_price = |price: f64| {
             let (mut counts, mut left) = (RATES.each_ref().map(|rate| (rate, 0)), count);
             for ((_, own), gain) in counts[coarsest..].iter_mut().zip(&gains) {
