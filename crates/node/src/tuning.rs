@@ -19,6 +19,8 @@ pub const QUEUE_SLACK_BYTES: u64 = 64 << 20;
 pub const MAX_QUEUED_CHUNK_BYTES: u64 = 1 << 30;
 /// How many connections a peer keeps with the machines of one invitation.
 pub const MAX_LINKS_PER_INVITATION: usize = 128;
+/// The same for a stranger in an open run, which has one seat.
+pub const MAX_LINKS_PER_STRANGER: usize = 16;
 /// How many streams a connection may have open: a link's, and Kademlia's, which keeps to 32 each way.
 pub const MAX_STREAMS: usize = 66;
 /// How many old acquaintances a peer that has moved dials, to be called back by one.

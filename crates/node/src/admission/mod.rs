@@ -175,6 +175,16 @@ impl Admission {
         self.charter.run()
     }
 
+    /// Whether the run is open and this is the pass of a stranger, whose word counts for nothing.
+    pub(crate) fn is_strangers(&self, pass: &Pass) -> bool {
+        self.charter.charter().is_open() && !pass.volunteer.may_vote
+    }
+
+    /// The same for a peer that has been let in.
+    pub(crate) fn is_stranger(&self, peer: &PeerKey) -> bool {
+        self.charter.charter().is_open() && !self.admitted_with_vote(peer)
+    }
+
     /// Reads the gate.
     pub(crate) fn gate<T>(&self, read: impl FnOnce(&Gate) -> T) -> T {
         read(&self.state().gate)

@@ -11,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::frame::Frame;
 use crate::admission::Admission;
-use crate::tuning::{MAX_LINKS_PER_INVITATION, QUEUE_SLACK_BYTES};
+use crate::tuning::{MAX_LINKS_PER_INVITATION, MAX_LINKS_PER_STRANGER, QUEUE_SLACK_BYTES};
 
 /// A body of up to this size is read at once, so that heartbeats never wait for another machine's long message.
 const SHORT_BODY_BYTES: usize = 64 << 10;
@@ -34,8 +34,9 @@ impl Allowances {
     /// The allowance of a peer that has been let in, and a place in it for one more link, if there is one.
     pub(super) fn claim(&self, peer: &PeerKey) -> Option<(Allowance, Share)> {
         let invitation = self.admission.present_with(peer)?;
+        let is_stranger = self.admission.is_stranger(peer);
         let mut known = self.known.lock().expect("nothing panics while it holds this");
-        let allowance = known.entry(invitation).or_insert_with(|| Allowance::new(self.max_queued_bytes));
+        let allowance = known.entry(invitation).or_insert_with(|| Allowance::new(self.max_queued_bytes, is_stranger));
         Some((allowance.clone(), allowance.links.clone().try_acquire_owned().ok()?))
     }
 }
@@ -51,13 +52,18 @@ pub(super) struct Allowance {
 }
 
 impl Allowance {
-    fn new(max_queued_bytes: u64) -> Self {
+    fn new(max_queued_bytes: u64, is_stranger: bool) -> Self {
+        let longest = MAX_MESSAGE_BYTES as u64;
+        let (links, unsent_body_bytes, received_bytes) = match is_stranger {
+            false => (MAX_LINKS_PER_INVITATION, QUEUE_SLACK_BYTES, 2 * longest),
+            true => (MAX_LINKS_PER_STRANGER, QUEUE_SLACK_BYTES / 2, longest),
+        };
         let of = |count: u64| Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS as u64) as usize));
         Self {
-            links: of(MAX_LINKS_PER_INVITATION as u64),
+            links: of(links as u64),
             unsent_bytes: of(max_queued_bytes),
-            unsent_body_bytes: of(QUEUE_SLACK_BYTES),
-            received_bytes: of(2 * MAX_MESSAGE_BYTES as u64),
+            unsent_body_bytes: of(unsent_body_bytes),
+            received_bytes: of(received_bytes),
         }
     }
 

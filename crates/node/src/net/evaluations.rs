@@ -118,6 +118,9 @@ impl Network {
     }
 
     pub(super) fn on_evaluation(&mut self, link: ConnectionId, signed: SignedEvaluation) {
+        if self.admission.is_strangers(&signed.pass) {
+            return;
+        }
         let mut state = self.admission.evaluations.state();
         self.admission.gate(|gate| state.learn(signed, Some(link), gate));
     }

@@ -108,12 +108,14 @@ impl Network {
         let Some(link) = self.sessions.links.get_mut(&id) else { return };
         link.hello = Some(hello);
         self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
-        self.reach.member_is_at(hello.address, link.remote);
         let link = &self.sessions.links[&id];
-        if link.dialled {
-            self.reach.seen_as(self.own_ip(hello.seen, link.remote))
-        } else {
-            self.reach.dialled_at(hello.seen)
+        if self.is_witness(link) {
+            self.reach.member_is_at(hello.address, link.remote);
+            if link.dialled {
+                self.reach.seen_as(self.own_ip(hello.seen, link.remote))
+            } else {
+                self.reach.dialled_at(hello.seen)
+            }
         }
         let peer = link.peer();
         if let Some((peer, port)) = peer.zip(hello.untested_port).filter(|_| !link.dialled) {
@@ -134,6 +136,7 @@ impl Network {
             }
             Signal::Revocation(revocation) => self.on_revocation(id, revocation),
             Signal::WhoIs(peers) => self.on_who_is(id, &peers),
+            Signal::Pass(_) if self.admission.is_stranger(&from.key) => {}
             Signal::Pass(pass) => self.admission.hear_of(*pass),
             Signal::Evaluation(signed) => self.on_evaluation(id, *signed),
             Signal::Shortage(signed) => self.on_shortage(id, *signed),

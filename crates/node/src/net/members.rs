@@ -96,7 +96,8 @@ impl Network {
         self.admission.set_directory(self.directory());
         let unknown = self.admission.questions();
         if !unknown.is_empty() {
-            for link in self.greeted_links().sample(&mut rand::rng(), INFORMANTS) {
+            let trusted = self.greeted_links().filter(|id| !self.admission.is_stranger(&self.sessions.links[id].key));
+            for link in trusted.sample(&mut rand::rng(), INFORMANTS) {
                 self.sessions.signal(link, Signal::WhoIs(unknown.clone()));
             }
         }
@@ -111,11 +112,13 @@ impl Network {
 
     fn directory(&self) -> Directory {
         // No volunteer has a second place before each has one, or one with many connections would hide all the others.
+        // For the same reason strangers come last.
         let (volunteers, mut machines) = (self.admission.all_present(), HashMap::<_, usize>::new());
         let turn = |link: &Link| {
             let address = link.hello?.address?;
             let volunteer = volunteers.get(&link.key).copied();
-            Some((*machines.entry(volunteer).and_modify(|count| *count += 1).or_default(), address))
+            let turn = *machines.entry(volunteer).and_modify(|count| *count += 1).or_default();
+            Some(((self.admission.is_stranger(&link.key), turn), address))
         };
         let mut turns: Vec<_> = self.sessions.links.values().filter_map(turn).collect();
         turns.sort_by_key(|(turn, _)| *turn);

@@ -78,7 +78,7 @@ impl Network {
         let OwnAddress { has_led_here, failures, newest_before, .. } = self.own_address;
         // A housemate's connection never leaves the router, and so outlasts the address that it was made to.
         let is_outdated = |id| has_led_here && failures >= FAILURES_TO_GIVE_UP && Some(id) <= newest_before;
-        let calls = self.sessions.links.iter().filter(|(_, link)| !link.dialled);
+        let calls = self.sessions.links.iter().filter(|(_, link)| !link.dialled && self.is_witness(link));
         let named = calls.filter_map(|(&id, link)| Some(link.hello?.seen).filter(|&it| it != own || !is_outdated(id)));
         let mut named = named.filter(|seen| Scope::of(seen.ip()) >= Scope::of(own.ip()));
         named.next().filter(|first| failures > 0 && *first != own && named.all(|other| other == *first))
@@ -91,6 +91,7 @@ impl Network {
         let new = self.sessions.links.iter().filter(|(id, _)| Some(**id) > self.own_address.newest_before);
         let there = new
             .map(|(_, link)| link)
+            .filter(|link| self.is_witness(link))
             .filter(|link| !link.dialled && link.hello.is_some_and(|hello| hello.seen == successor));
         successor.is_ipv4() == own.is_ipv4()
             && there.filter_map(|link| volunteers.get(&link.key)).collect::<HashSet<_>>().len() >= 2

@@ -6,13 +6,25 @@ use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::Scope;
 use tracing::{debug, warn};
 
-use super::frame::{Signal, Whereabouts};
+use super::frame::{Hello, Signal, Whereabouts};
 use super::link::Link;
 use super::port_mapping::PortMapping;
 use super::route::local_ip_towards;
 use super::{NetEvent, Network, housemates};
 
 impl Network {
+    /// Whether the other end is believed on where this peer can be dialled. A stranger is only for want of a trusted peer
+    /// that sees it from as far away.
+    pub(super) fn is_witness(&self, link: &Link) -> bool {
+        let is_trusted = |link: &Link| !self.admission.is_stranger(&link.key);
+        let is_as_far = |other: &Link| {
+            let is_outside =
+                |hello: Hello| hello.seen.ip() != other.remote.ip() || Scope::of(hello.seen.ip()) < Scope::World;
+            other.hello.is_some_and(is_outside) && Scope::of(other.remote.ip()) >= Scope::of(link.remote.ip())
+        };
+        is_trusted(link) || !self.sessions.links.values().any(|other| is_as_far(other) && is_trusted(other))
+    }
+
     /// This peer's address, if it is of any use to somebody at `remote`.
     pub(super) fn address_for(&self, remote: SocketAddr) -> Option<SocketAddr> {
         self.announced.filter(|address| match (Scope::of(address.ip()), Scope::of(remote.ip())) {
@@ -41,7 +53,7 @@ impl Network {
 
     /// The router has opened another port, or closed one.
     pub(super) fn on_port_changed(&mut self) {
-        let calls = self.sessions.links.values().filter(|link| link.dialled);
+        let calls = self.sessions.links.values().filter(|link| link.dialled && self.is_witness(link));
         let mut calls = calls.filter_map(|link| Some((link.hello?.seen, link.remote)));
         if let Some((seen, dialled)) = calls.find(|&(seen, dialled)| is_relayed(seen, dialled)) {
             self.reach.seen_as(self.own_ip(seen, dialled));
@@ -51,8 +63,9 @@ impl Network {
 
     pub(super) fn pass_reachs_second(&mut self) {
         self.reach.pass_second();
-        for link in self.sessions.links.values() {
-            self.reach.member_is_at(link.hello.and_then(|hello| hello.address), link.remote);
+        let witnesses = self.sessions.links.values().filter(|link| self.is_witness(link));
+        for (hello, remote) in Vec::from_iter(witnesses.map(|link| (link.hello, link.remote))) {
+            self.reach.member_is_at(hello.and_then(|hello| hello.address), remote);
         }
     }
 
@@ -82,8 +95,13 @@ impl Network {
             let sees_us =
                 |link: &Link| link.hello.as_ref().is_some_and(|hello| self.own_ip(hello.seen, link.remote) == ip);
             // The newest first, since an old link may have died unnoticed.
-            let helpers: Vec<_> =
-                self.sessions.links.iter().rev().filter(|(_, it)| is_outside(it) && sees_us(it)).collect();
+            let helpers: Vec<_> = self
+                .sessions
+                .links
+                .iter()
+                .rev()
+                .filter(|(_, it)| is_outside(it) && sees_us(it) && self.is_witness(it))
+                .collect();
             if !helpers.is_empty() {
                 let helper = *helpers[self.reach.ask() as usize % helpers.len()].0;
                 self.tell(helper, Whereabouts::CallBack(SocketAddr::new(ip, self.outside_port())));
@@ -92,10 +110,11 @@ impl Network {
     }
 
     fn test_given_address(&mut self) {
-        let Some(given) = self.reach.given.as_mut().filter(|_| self.admission.requires(3001)) else { return };
-        let can_help = |link: &Link| link.hello.is_some() && given.wants_call_from(link.remote);
+        let Some(given) = self.reach.given.as_ref().filter(|_| self.admission.requires(3001)) else { return };
+        let can_help =
+            |link: &Link| link.hello.is_some() && given.wants_call_from(link.remote) && self.is_witness(link);
         let helpers: Vec<_> = self.sessions.links.iter().rev().filter(|(_, link)| can_help(link)).collect();
-        if !helpers.is_empty() {
+        if let Some(given) = self.reach.given.as_mut().filter(|_| !helpers.is_empty()) {
             let (helper, address) = (*helpers[given.ask() as usize % helpers.len()].0, given.address);
             self.tell(helper, Whereabouts::CallAt(address));
         }
@@ -109,13 +128,16 @@ impl Network {
     }
 
     pub(super) fn on_whereabouts(&mut self, id: ConnectionId, word: Whereabouts) {
+        let is_witness = self.sessions.links.get(&id).is_some_and(|link| self.is_witness(link));
         let Some(Link { hello: Some(hello), remote, libp2p_peer, .. }) = self.sessions.links.get_mut(&id) else {
             return;
         };
         match word {
             Whereabouts::Address(address) => {
                 hello.address = address;
-                self.reach.member_is_at(address, *remote);
+                if is_witness {
+                    self.reach.member_is_at(address, *remote);
+                }
                 self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
                 self.review_reach();
                 self.introduce_housemates(id);
@@ -138,6 +160,7 @@ impl Network {
                     self.call_back(id, address);
                 }
             }
+            Whereabouts::CallBackFailed | Whereabouts::Housemate { .. } if !is_witness => {}
             Whereabouts::CallBackFailed => {
                 if let Some(given) = &mut self.reach.given
                     && given.call_failed()

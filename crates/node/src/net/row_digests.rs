@@ -168,10 +168,11 @@ impl Network {
         Hash::of_value("row digest", &(self.admission.run(), digest))
     }
 
-    /// Whether it is another member's own word.
+    /// Whether it is another member's own word, and no stranger's.
     fn is_genuine(&self, SignedDigest { pass, digest, signature }: &SignedDigest) -> bool {
         digest.len() <= MAX_ROW_DIGEST_BYTES
             && pass.peer != self.identity.key()
+            && !self.admission.is_strangers(pass)
             && self.admission.gate(|gate| gate.revocation_of(&pass.volunteer.key).is_none())
             && pass.is_genuine(&self.admission.run())
             && self.identity.verify(&pass.peer, &self.signed_hash(digest), signature)

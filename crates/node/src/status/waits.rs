@@ -101,7 +101,7 @@ pub enum Wait {
         /// The mark.
         epoch: u64,
     },
-    /// It was invited to an open run without a vote, and no peer with one is in reach.
+    /// It was invited to an open run without a vote, and no peer with one has a round for it.
     Trusted,
 }
 
@@ -188,7 +188,7 @@ impl fmt::Display for Wait {
         match *self {
             Self::Trusted => f.write_str(
                 "waiting for a trusted peer: this run is open, and only volunteers who may vote can lead it. It goes on \
-                 by itself once one of their machines is in reach",
+                 by itself once one of their machines is in reach and at work",
             ),
             Self::Swarm => f.write_str(
                 "waiting to find the swarm: after a start, this peer goes on only with enough of the voters. If the \

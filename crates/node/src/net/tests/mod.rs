@@ -10,6 +10,7 @@ mod quic;
 mod quic_panics;
 pub(super) mod rig;
 mod scouting;
+mod strangers;
 
 use std::time::Duration;
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Contact, Lane, Manifest, PeerId, Samples, Staleness, Traffic};
+use swarmstep_protocol::{Charter, Clauses, Contact, Lane, Manifest, PeerId, Samples, Staleness, Traffic};
 use swarmstep_tensor::{Chunk, Codec, Hash, Model};
 use swarmstep_trust::{Invitation, Organiser};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -21,6 +21,7 @@ use crate::keys::Identity;
 use crate::net::{NetEvent, Network, Settings, VERSION};
 use crate::transport;
 
+pub const OPEN_RUN: &str = "open";
 pub const CHUNK_VALUES: usize = 64 << 10;
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -41,14 +42,16 @@ pub fn organiser(run: &str) -> Organiser {
         codec: Codec::F32,
         founder: crate::disk::public_key([2; 32]),
         go_on_alone: false,
-        clauses: Default::default(),
+        clauses: Clauses { open: run == OPEN_RUN, ..Default::default() },
         rows: None,
     };
     Organiser::with_secret([1; 32], charter)
 }
 
+/// One whose name begins with `stranger` has no vote.
 pub fn invitation(run: &str, name: &str) -> Invitation {
-    organiser(run).invite(&name.parse().unwrap(), 0)
+    let invite = if name.starts_with("stranger") { Organiser::invite_without_vote } else { Organiser::invite };
+    invite(&organiser(run), &name.parse().unwrap(), 0)
 }
 
 pub fn settings() -> Settings {
