@@ -421,22 +421,15 @@ fn local_steps_keep_each_tensors_rule_and_bring_defaults_of_their_own() {
 
 #[test]
 fn an_open_run_is_refused_where_nothing_would_bound_a_stranger() {
-    assert!(
-        load("open = true\nrows = 1_000_000").charter.is_open()
-            && !load("open = false\nlocal_steps = 8").charter.is_open()
-    );
-    for (more, words) in
-        [("local_steps = 8", "`local_steps`"), ("averaged = ['seen']", "averaged"), ("rows = 1000", "16 times")]
-    {
-        assert_refused(&format!("{SHORTEST}open = true\n{more}"), &file(&entries()), 4, words);
-    }
-    let charter = load("open = true\nrows = 3200").charter;
-    assert_eq!(
-        [200, 201].map(|target| swarmstep_protocol::Change::Target(swarmstep_protocol::Samples(target))
-            .check(&charter)
-            .is_ok()),
-        [true, false]
-    );
+    use swarmstep_protocol::{Change, Samples};
+    let (plain, open) = (file(&entries()[..4]), |more: &str| format!("{SHORTEST}open = true\n{more}"));
+    assert_refused(&open("local_steps = 8"), &plain, 4, "`local_steps`");
+    assert_refused(&open("rows = 1000"), &plain, 4, "16 times");
+    assert_refused(&open(""), &file(&entries()), 4, "averaged");
+    assert!(!load("open = false").charter.is_open());
+    let charter = load_with(&open("rows = 3200"), &plain).unwrap().charter;
+    assert!(charter.is_open());
+    assert_eq!([200, 201].map(|target| Change::Target(Samples(target)).check(&charter).is_ok()), [true, false]);
 }
 
 #[test]

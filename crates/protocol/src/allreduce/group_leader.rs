@@ -234,6 +234,7 @@ impl GroupLeader {
         let spans = before.clone().map(|(_, offer)| offer.spans.len()).sum::<usize>() + contribution.spans.len();
         if !self.strangers.allow(member, before.clone().map(|(_, offer)| offer.samples()).sum(), contribution) {
             cx.refuse(Some(from), Refusal::NotDealt);
+            self.strangers.on_default(cx, member.clone());
             return false;
         }
         let is_own = contribution.contributor == from.key;
@@ -304,14 +305,17 @@ impl GroupLeader {
     }
 
     /// Names what is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
-    fn reduce(&mut self, cx: &Context, ask: &Ask, churn: Churn) {
+    fn reduce(&mut self, cx: &mut Context, ask: &Ask, churn: Churn) {
         self.excluded.clone_from(&ask.exclude);
         self.excluded.extend(self.outliers.contributions());
         let may_name = |id: &Hash| !self.excluded.contains(id) && self.reducer.may_name(*id);
         let trusted = self.offers.iter().filter(|(id, _)| !self.strangers.has(id) && may_name(id));
         let unfit = self.unfit_beside(trusted.map(|(_, (_, offer))| offer.amount()));
         let waits = unfit.is_none();
-        self.excluded.extend(unfit.into_iter().flatten());
+        for id in unfit.into_iter().flatten() {
+            self.excluded.push(id);
+            self.strangers.on_failed(cx, &id);
+        }
         let counts =
             |id: &Hash| !(self.excluded.contains(id) || waits && self.strangers.has(id)) && self.reducer.may_name(*id);
         let (mut samples, mut spans) = (Samples(0), 0);

@@ -64,10 +64,9 @@ fn right_on_anchors(message: &AnchorMessage) -> Right {
     use AnchorMessage::*;
     match message {
         Ask(_) | AskEarlier(_) | AskJob(_) | Testimony(_) | Read(_, self::Read::Ask(_)) => Right::Ask,
-        // The organiser's commands call without a vote. An anchor is signed, but its age is only the sender's word.
-        News(news) if news.age.is_none() => Right::Tell,
-        Warrant(_) | Amendments(_) | Job(_) | Nonce(_) => Right::Tell,
-        News(_) | Earlier(_) | Report(_) | Call(_) | Resigned(_) | Confirmation(_) | Read(..) | InDoubt => Right::None,
+        // These are signed. The organiser's commands bring them, and call without a vote.
+        News(_) | Warrant(_) | Amendments(_) | Job(_) | Nonce(_) => Right::Tell,
+        Earlier(_) | Report(_) | Call(_) | Resigned(_) | Confirmation(_) | Read(..) | InDoubt => Right::None,
     }
 }
 
@@ -99,8 +98,17 @@ impl Peer {
         if !(is_seated || account.hears(cx.now, from.key)) || right == Right::Ask && !account.may_ask(cx.now) {
             return;
         }
-        if let Message::Request(request) = &mut message {
-            demote(request, account.served_bytes > UPDATES_IN_A_ROUND * cx.charter.bytes(Stage::Update));
+        match &mut message {
+            Message::Request(request) => {
+                demote(request, account.served_bytes > UPDATES_IN_A_ROUND * cx.charter.bytes(Stage::Update))
+            }
+            // An anchor's age is only the sender's word.
+            Message::Anchoring(message) => {
+                if let AnchorMessage::News(news) = &mut **message {
+                    news.age = None;
+                }
+            }
+            _ => {}
         }
         let before = cx.actions.len();
         self.on_heard(from, message, payload);

@@ -17,7 +17,6 @@ use crate::types::ids::{Epoch, PeerKey, RoundId};
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
-use crate::types::timing::SILENCE;
 use crate::wire::assurance::Assurance;
 use crate::wire::note::{Note, Wait};
 
@@ -148,10 +147,9 @@ impl Peer {
         }
     }
 
-    /// Whether it is a stranger with no round, and hears nobody who could begin one.
+    /// Whether it is a stranger with no round, which only a trusted peer can begin.
     fn lacks_trusted_peer(&self) -> bool {
-        let (cx, is_there) = (&self.cx, |peer| self.cx.silence_of(peer) < SILENCE && self.cx.trusts(peer));
-        cx.stranger.is_some() && self.turnout().is_none() && !cx.heard_lately().any(is_there)
+        self.cx.stranger.is_some() && self.turnout().is_none()
     }
 
     /// A short download is no wait to speak of.

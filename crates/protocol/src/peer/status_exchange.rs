@@ -11,7 +11,7 @@ use crate::types::ids::{Contact, PeerId};
 use crate::types::roster::group_size;
 use crate::types::time::ms;
 use crate::types::timing::HEARTBEAT;
-use crate::wire::message::{Hail, Message, Standing, Turnout};
+use crate::wire::message::{AnchorMessage, Hail, Message, Standing, Turnout};
 use crate::wire::note::Refusal;
 
 /// Papers are asked for no more often than this, and nor are anchors.
@@ -121,6 +121,11 @@ impl Peer {
         }
         if self.turnout().is_none() {
             self.lobby.greet(&mut self.cx, &hail.hints);
+            // Trusted peers that have lost their disks learn so what was saved.
+            let (ours, theirs) = (self.cx.anchors.id(), hail.standing.anchor);
+            if theirs > ours && !self.has_refused(contact.id, theirs) {
+                self.cx.send_anchoring(contact, AnchorMessage::Ask(ours));
+            }
         }
         self.try_as_donor(&hail.standing);
         if let Some(leader) = self.leader_out_of_reach().filter(|_| contact.address.is_some()) {

@@ -126,7 +126,7 @@ pub enum Wait {
         /// The mark.
         epoch: Epoch,
     },
-    /// It is a stranger in an open run, and no trusted peer is in reach.
+    /// It is a stranger in an open run, and no trusted peer in reach has a round for it.
     Trusted,
 }
 

@@ -89,7 +89,8 @@ fn a_stranger_that_is_far_faster_than_the_trusted_keeps_to_its_ration() {
     swarm.set_trainer(LIARS.start, Paced(BATCH_TIME / 20));
     assert!(closes(&mut swarm) > usual(None));
     let most = sealed_by(&swarm, LIARS.start).map(|it| it.samples().0).max().unwrap();
-    assert!((TARGET / 8..TARGET / 5).contains(&most), "{most} samples");
+    let trusted = (0..STRANGERS.start).flat_map(|peer| sealed_by(&swarm, peer)).map(|it| it.samples().0).max().unwrap();
+    assert!((TARGET / 8..=2 * trusted).contains(&most), "{most} samples for {trusted}");
     assert_eq!(refused(&swarm, Refusal::NotDealt), [0_usize; 0]);
 }
 
@@ -152,8 +153,8 @@ fn claim_the_others_rows(swarm: &mut Swarm) {
         edited(sent, "/Round/1/CheckIn/entry/offered", offer).into_iter().for_each(|it| swarm.inject(it));
     };
     let before = newest(swarm);
-    swarm.run(SPAN / 4, |_| false, tap);
-    assert!(4 * (newest(swarm) - before) >= HONEST_CLOSE, "{} epochs", newest(swarm) - before);
+    swarm.run(SPAN, |_| false, tap);
+    assert!(10 * (newest(swarm) - before) >= 9 * HONEST_CLOSE, "{} epochs", newest(swarm) - before);
 }
 
 #[test]

@@ -135,7 +135,12 @@ impl Strangers {
         })
     }
 
-    fn on_default(&mut self, cx: &mut Context, mut info: PeerInfo) {
+    /// A contribution will not count, by its contributor's fault.
+    pub(super) fn on_failed(&mut self, cx: &mut Context, contribution: &Hash) {
+        self.offers.get(contribution).cloned().into_iter().for_each(|info| self.on_default(cx, info));
+    }
+
+    pub(super) fn on_default(&mut self, cx: &mut Context, mut info: PeerInfo) {
         let Some(stranger) = info.stranger.as_mut().filter(|it| self.doubted.insert(it.invitation)) else { return };
         stranger.has_defaulted = true;
         let invitation = stranger.invitation;
@@ -234,8 +239,7 @@ impl GroupLeader {
         // If a trusted input lapses too, the fault may be an owner's.
         let lapsed = Vec::from_iter(self.named().iter().copied().filter(|&id| !self.reducer.may_name(id)));
         if lapsed.iter().all(|id| self.strangers.has(id)) {
-            let infos = lapsed.iter().filter_map(|id| self.strangers.offers.get(id).cloned());
-            Vec::from_iter(infos).into_iter().for_each(|info| self.strangers.on_default(cx, info));
+            lapsed.iter().for_each(|id| self.strangers.on_failed(cx, id));
         }
         let Outlook::Due { within, top_up } = word.outlook else { return self.strangers.due = None };
         if let Some(due) = self.strangers.due.take_if(|due| cx.now >= due.judged_at) {
