@@ -1,6 +1,7 @@
 # HOLE 2: a member that asks and does not read fills a peer's memory
 
 **Narrowed.** All the machines of one invitation share one allowance of connections, of queued messages and of what a host keeps. The parts that an owner keeps are not part of it.
+In [an open run](../two-tiers.md) a stranger has one seat and a smaller allowance.
 
 ## How it showed
 

@@ -2,6 +2,7 @@
 
 **Narrowed.** A state that a peer has not computed now needs the word of voters. A member with no vote can no longer impose one while a quorum
 stays in touch. A hostile *voter* still can, if it first splits the others over branches of their own and stops the anchors for 24 s.
+In [an open run](../two-tiers.md) a stranger cannot do this.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # HOLE 4: honest voters signed handovers that dropped voters who were in touch
 
 **Narrowed.** No voter signs away its own place, or that of a voter who answers when it is called. A voter that cannot be dialled cannot be called, and can still be dropped.
+In [an open run](../two-tiers.md) a stranger cannot do this.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # HOLE 10: two keys that claim a huge uplink stall the run
 
 **Narrowed.** One invitation has one decider, and a host that decides nothing goes to the back of the line. One that lies about the swarm's progress is still believed.
+In [an open run](../two-tiers.md) a stranger cannot do this.
 
 ## How it showed
 

@@ -1,6 +1,7 @@
 # HOLE 11: a member may lie within the limits
 
 **Open.** A false gradient, sample count or sum is applied if its size is plausible.
+In [an open run](../two-tiers.md) a stranger sums nothing and has a ration of samples, but its gradient is still not checked.
 
 ## How it showed
 

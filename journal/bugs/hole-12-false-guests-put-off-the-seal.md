@@ -2,6 +2,7 @@
 
 **Narrowed.** No round is begun again in place of its seal, and a round with uploads under way is left for twice as long each time that its epoch has been begun again.
 Invented peers can still get seats, but no roles, so epochs go on closing.
+In [an open run](../two-tiers.md) a stranger cannot do this.
 
 ## How it showed
 
