@@ -428,7 +428,8 @@ impl Round {
         leader.advance(cx, &self.plan, exchange, &mut self.bequest);
         if let Some(ladder) = &self.ladder {
             let (target, staleness) = (cx.charter.target, cx.charter.staleness.epochs());
-            leader.plan_next(cx, &Planner { ladder, target, staleness, arithmetic: self.workload.last });
+            let planner = Planner { ladder, target, staleness, arithmetic: self.workload.last };
+            leader.plan_next(cx, &self.plan, &planner, self.timetable.next);
         }
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);

@@ -66,6 +66,10 @@ impl Entries {
         self.0.values().filter(|entry| entry.group.is_some()).flat_map(|entry| entry.means.iter().copied()).collect()
     }
 
+    pub fn groups_with_means(&self) -> usize {
+        self.0.values().filter(|entry| entry.group.is_some() && !entry.means.is_empty()).count()
+    }
+
     /// Each group's curve for the next epoch, and when it came.
     pub fn next_curves(&self) -> impl Iterator<Item = (Time, &Curve)> {
         self.0.values().filter_map(|entry| Some((entry.at, &entry.group.as_ref()?.next)))

@@ -185,9 +185,12 @@ impl RoundLeader {
         }
     }
 
-    /// Plans the next epoch, once, when this one begins to close.
-    pub fn plan_next(&mut self, cx: &mut Context, planner: &Planner) {
-        if self.next_schedule.is_none() && self.stage().is_some() {
+    /// Plans the next epoch, once, when this one begins to close. A leader that has just taken over lacks most trainers'
+    /// means, and would plan as if those had left. So it keeps any plan that it was `told`, or waits for them.
+    pub fn plan_next(&mut self, cx: &mut Context, plan: &Plan, planner: &Planner, told: Option<Schedule>) {
+        self.next_schedule = self.next_schedule.or(told);
+        let has_heard = self.entries.groups_with_means() >= plan.groups.len() || !self.tenure.is_early(cx);
+        if self.next_schedule.is_none() && self.stage().is_some() && has_heard {
             self.next_schedule = planner.plan(&self.entries.means());
             if let Some(schedule) = self.next_schedule {
                 cx.note(Note::Planned { epoch: self.parent.epoch.next().next(), schedule });
