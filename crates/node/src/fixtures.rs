@@ -32,6 +32,7 @@ pub(crate) fn seal(epoch: u64, lineage: &Lineage, change: impl FnOnce(&mut Body)
         contact: id.into(),
         uplink: Default::default(),
         checkpoints: Vec::new(),
+        capacity: Default::default(),
         disk_failed: false,
         is_capped: false,
         invitation: None,

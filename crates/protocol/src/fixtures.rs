@@ -47,6 +47,7 @@ pub fn info(index: u32, dialable: bool, uplink: u32) -> PeerInfo {
         contact: Contact { id: peer(index), address },
         uplink: BytesPerSecond(uplink),
         checkpoints: Vec::new(),
+        capacity: Default::default(),
         disk_failed: false,
         is_capped: false,
         invitation: FakePasses.invitation(&peer(index).key, &[]),

@@ -98,14 +98,17 @@ impl Eviction {
         }
     }
 
-    /// Bars the `candidates` whose uplinks have fallen far more than the others' from the best that was noted.
-    pub fn bar_collapsed(&mut self, cx: &Context, candidates: &Candidates, staff: &Candidates) {
+    /// Bars the `candidates` whose uplinks have fallen far more than the others' from the best that was noted, but for
+    /// those that are `done`.
+    pub fn bar_collapsed(&mut self, cx: &Context, candidates: &Candidates, staff: &Candidates, done: &[Seat]) {
         let speed = |uplink: BytesPerSecond| f64::from(uplink.0.max(1));
         let share = |&(seat, uplink): &(Seat, _)| (speed(uplink) / speed(self.best[&seat]), seat);
         let mut shares: Vec<(f64, Seat)> = candidates.iter().map(share).collect();
         shares.sort_by(|a, b| a.0.total_cmp(&b.0));
         let Some(&(usual, _)) = shares.get(shares.len() / 2) else { return };
-        shares.retain(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
+        shares.retain(|(share, seat)| {
+            share * COLLAPSE < usual && !self.barred.contains_key(seat) && !done.contains(seat)
+        });
         let suspects: Vec<Seat> = shares.into_iter().map(|(_, seat)| seat).collect();
         // Where links falter one after another, the cause is shared.
         let room = candidates.len().div_ceil(3).saturating_sub(self.barred.len());
@@ -116,22 +119,25 @@ impl Eviction {
     /// Takes these for all who seem to have a failing now, and gives those who have seemed so for long enough.
     fn beyond_doubt(&mut self, cx: &Context, failing: Failing, suspects: &[Seat], staff: &Candidates) -> Vec<Seat> {
         self.suspected.retain(|(other, seat), _| *other != failing || suspects.contains(seat));
-        let doubt = self.doubt(cx, staff);
+        let doubt = self.doubt(cx, failing, staff);
         let lasts = |&seat: &Seat| cx.now - *self.suspected.entry((failing, seat)).or_insert(cx.now) >= doubt;
         suspects.iter().copied().filter(lasts).collect()
     }
 
     /// How long an owner must seem slow, where the chunks are dealt among `staff`.
-    fn doubt(&self, cx: &Context, staff: &Candidates) -> Duration {
+    fn doubt(&self, cx: &Context, failing: Failing, staff: &Candidates) -> Duration {
         let mut uplinks: Vec<_> = staff.iter().map(|(_, uplink)| *uplink).filter(|uplink| uplink.0 > 0).collect();
         uplinks.sort_unstable();
         let bytes = DOUBT_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution);
         let is_heavy = cx.one_state && cx.charter.model.steps_at_owners();
+        let is_lag = is_heavy && failing == Failing::Stuck;
         let bytes =
-            bytes.max(if is_heavy { cx.charter.bytes(Stage::Contribution) / DOUBT_CONTRIBUTION_PARTS } else { 0 });
+            bytes.max(if is_lag { cx.charter.bytes(Stage::Contribution) / DOUBT_CONTRIBUTION_PARTS } else { 0 });
+        // A machine that is short of processor stalls for a second now and then.
+        let least = if is_heavy { DOUBT_WAIVED } else { Duration::ZERO };
         let time = uplinks.get(uplinks.len() / 2).map(|median| median.time_for(bytes)).unwrap_or_default();
         // Some owner is always the slowest, and each one less leaves fewer connections to carry the same bytes.
         let thinned = 2 * self.barred.len() >= staff.len();
-        time.saturating_sub(DOUBT_WAIVED).min(MAX_DOUBT) * if thinned { 3 } else { 1 }
+        time.saturating_sub(DOUBT_WAIVED).clamp(least, MAX_DOUBT) * if thinned { 3 } else { 1 }
     }
 }

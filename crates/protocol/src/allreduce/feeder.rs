@@ -217,7 +217,7 @@ impl Feeder {
         let stall = self.lanes.values().map(|lane| lane.stalled_for(cx).saturating_sub(SILENCE)).max();
         match left {
             0 => Duration::ZERO,
-            left => uplink.time_for(left as u64 * self.part_bytes(cx)).max(ms(1)) + stall.unwrap_or_default(),
+            left => uplink.time_left_for(cx, left as u64 * self.part_bytes(cx)).max(ms(1)) + stall.unwrap_or_default(),
         }
     }
 

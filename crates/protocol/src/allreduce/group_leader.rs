@@ -78,6 +78,8 @@ pub(crate) struct Word<'a> {
     pub dropouts: Dropouts,
     /// How long before an upload ends it may be named.
     pub head_start: Duration,
+    /// The size of a group's sum over that of its parts, where chunks are dealt by the owners' capacities too.
+    pub shrinkage: Option<f64>,
     /// The least time between two check-ins of a member.
     pub report_gap: Duration,
     pub swarm_layout: Option<&'a Layout>,
@@ -271,11 +273,14 @@ impl GroupLeader {
         self.reducer.set_churn(word.dropouts.churn, kept.max(few));
         self.await_uploads(cx, word);
         self.watch_strangers(cx, word);
+        let fed = self.entries.values().filter(|entry| entry.fed_at.is_some() && cx.one_state);
+        self.reducer.done = fed.filter_map(|entry| entry.seat).collect();
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_barren(|seat| word.ask.exclude.contains(&Hash(plan.contact(seat).id.key.0)));
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
-        for failing in self.reducer.staff(cx, candidates) {
+        let limit = |seat, uplink| word.shrinkage.map_or(uplink, |it| plan.info(seat).capacity.limit(uplink, it));
+        for failing in self.reducer.staff_limited(cx, candidates, limit) {
             cx.note(Note::Replaced { second_round: false, failing });
         }
         let seated = self.entries.iter().filter(|(_, entry)| entry.seat.is_some());
@@ -293,7 +298,10 @@ impl GroupLeader {
             };
             // To take one back costs a whole sum, so it may fall behind by that long.
             let allowed = if self.ending_at.contains_key(contributor) { 2 * head_start } else { head_start };
-            let patience = ENDING_SILENCE + report_gap + cx.inbound_head_of_line(*contributor);
+            // The link that holds an evicted owner's word up holds its parts up too.
+            let is_evicted = entry.seat.is_some_and(|seat| self.reducer.has_barred(seat));
+            let held_up = if is_evicted { Duration::ZERO } else { cx.inbound_head_of_line(*contributor) };
+            let patience = ENDING_SILENCE + report_gap + held_up;
             if entry.upload_left(cx) < allowed
                 && (entry.sent_at.is_some() || cx.since(entry.at) < patience)
                 && cx.now - *self.ending_at.entry(*contributor).or_insert(cx.now) < HEAD_STARTS_AWAITED * head_start

@@ -339,6 +339,13 @@ impl Owner {
         self.summing.is_some()
     }
 
+    /// The job that is running, with the number of its parts, if it has as many chunks as any may. Only such a job uses every
+    /// core, and shows that the sums lag behind the parts.
+    pub fn full_job(&self) -> Option<(JobId, u64)> {
+        let (job, .., indices) = self.summing.as_ref()?;
+        (indices.len() == CHUNKS_PER_JOB).then_some((*job, (CHUNKS_PER_JOB * self.set.as_ref()?.inputs.len()) as u64))
+    }
+
     pub fn has_parts(&self) -> bool {
         !self.parts.is_empty()
     }

@@ -147,7 +147,11 @@ impl Placement {
     /// the shards of those who are no longer candidates move.
     pub fn deal(&self, candidates: &[Candidate], under_way: Option<&Layout>) -> Layout {
         let mut order: Vec<usize> = (0..self.shards.len()).collect();
-        order.sort_by_key(|&at| Reverse((self.shards[at].chunks().len(), self.shards[at].cost())));
+        match self.summers {
+            Some(_) => order.sort_by_key(|&at| Reverse((self.shards[at].chunks().len(), self.shards[at].cost()))),
+            // The groups' sums come in the shards' order, and all wait for the last. Those go to the quickest.
+            None => order.reverse(),
+        }
         let place = |seat: Option<Seat>| candidates.iter().position(|candidate| Some(candidate.seat) == seat);
         let idle = self.idle_loads(candidates);
         let mut places: Vec<Option<usize>> = match under_way {
@@ -244,9 +248,14 @@ impl Placement {
     /// Gives each shard that has no place to whoever would be done with it first. Says when the last is done.
     fn fill(&self, idle: &Loads, order: &[usize], places: &mut [Option<usize>]) -> f64 {
         let mut loads = self.loads(idle, order, places);
+        // The sums are taken to come over as long as the usual keeper needs for its shards.
+        let usual_s = median(loads.each.iter().map(|load| load.seconds));
+        let coming_s = usual_s.filter(|_| self.summers.is_none()).unwrap_or_default();
         for &at in order {
             if places[at].is_none() {
-                let times = (0..loads.each.len()).map(|place| (place, loads.with(place, &self.shards[at])));
+                let (shard, comes_s) = (&self.shards[at], coming_s * (at + 1) as f64 / places.len() as f64);
+                let done_s = |place: usize| loads.with(place, shard).max(comes_s + loads.each[place].work_s(shard));
+                let times = (0..loads.each.len()).map(|place| (place, done_s(place)));
                 let (place, _) = times.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there is a candidate");
                 places[at] = Some(place);
                 loads.add(place, &self.shards[at]);

@@ -46,6 +46,8 @@ pub(crate) struct Reducer {
     set: Option<Set>,
     /// The inputs that are about to be complete.
     awaited: Vec<Hash>,
+    /// The owners whose chunks of the set's sum have all been taken. Nobody waits for their uplinks.
+    pub done: Vec<Seat>,
     holdings: BTreeMap<Seat, Holding>,
     /// For the inputs in those.
     allowance: Allowance<{ 4 * MAX_HELD }>,
@@ -70,6 +72,7 @@ impl Reducer {
             few: 0,
             set: None,
             awaited: Vec::new(),
+            done: Vec::new(),
             holdings: BTreeMap::new(),
             allowance: Allowance::default(),
             uneven_since: None,
@@ -87,6 +90,10 @@ impl Reducer {
 
     pub fn is_owner(&self, seat: Seat) -> bool {
         self.slices.contains_key(&seat)
+    }
+
+    pub fn has_barred(&self, seat: Seat) -> bool {
+        self.eviction.failing_of(seat).is_some()
     }
 
     #[cfg(test)]
@@ -176,9 +183,21 @@ impl Reducer {
     /// Deals the chunks among `candidates`, or to the proposer if there are none. A named set lapses as soon as an owner
     /// lacks an input that is not awaited. Gives the failing of each owner that is replaced in mid-round.
     pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
+        self.staff_limited(cx, candidates, |_, uplink| uplink)
+    }
+
+    /// The same, where each candidate has a use for only so much of its uplink.
+    pub fn staff_limited(
+        &mut self,
+        cx: &Context,
+        candidates: Vec<(Seat, BytesPerSecond)>,
+        limit: impl Fn(Seat, BytesPerSecond) -> BytesPerSecond,
+    ) -> Vec<Failing> {
         let chunks = cx.charter.model.gradient_chunks();
         let deal = if cx.charter.upload_formats().next().is_some() { Layout::deal_small_parts } else { Layout::deal };
-        self.staff_by(cx, candidates, |candidates, before| deal(chunks, candidates, before))
+        self.staff_by(cx, candidates, |candidates, before| {
+            deal(chunks, &Vec::from_iter(candidates.iter().map(|&(seat, uplink)| (seat, limit(seat, uplink)))), before)
+        })
     }
 
     /// The same with another way to deal. That is given the layout before, if parts may be under way by it.
@@ -193,7 +212,7 @@ impl Reducer {
         if self.churn != Churn::Low {
             self.eviction.lift_old_bars(cx.now);
         } else if self.fixed {
-            self.eviction.bar_collapsed(cx, &candidates, &self.candidates);
+            self.eviction.bar_collapsed(cx, &candidates, &self.candidates, &self.done);
         }
         candidates.retain(|&(seat, _)| self.eviction.failing_of(seat).is_none());
         if candidates.iter().any(|&(_, uplink)| uplink != BytesPerSecond::LAST_RESORT) {

@@ -10,9 +10,10 @@ use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
-use crate::types::roster::{PeerInfo, Roster, group_size};
+use crate::types::roster::{PeerInfo, Roster, group_size, has_large_sums};
 use crate::types::seal::{Body, Course, Eras, LeaseTerms, Seal, Update};
 use crate::types::time::ms;
+use crate::types::timing::SILENCE;
 
 /// A round this young has computed little, and so loses little by being given up.
 const YOUNG: Duration = ms(3000);
@@ -212,6 +213,21 @@ pub(crate) fn has_lost_quorum(cx: &Context, leader: &RoundLeader, plan: &Plan) -
         && 8 * leader.register.heads().max(1) >= plan.roster.0.len()
 }
 
+/// Whether to deal a large model's roles again, now that the uplinks are measured and little has been uploaded. A leader
+/// that was drawn blind may need ten seconds to hand out a seal, and a keeper keeps its shards for good.
+pub(crate) fn was_dealt_blind(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
+    let is_measured = |info: &&PeerInfo| info.uplink.0 > 0;
+    let seats = plan.roster.0.len();
+    plan.groups.len() > 1
+        && leader.stage().is_none()
+        && leader.age(cx) > SILENCE
+        && 2 * plan.roster.0.iter().map(|member| &member.info).filter(is_measured).count() < seats
+        && 10 * leader.register.present().filter(is_measured).count() >= 9 * seats
+        && 4 * leader.offered().0 < cx.charter.target.0
+        && cx.charter.speaks_3003()
+        && has_large_sums(&cx.charter)
+}
+
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the
 /// `unheard` too. The `idle` leaders that were passed over are demoted.
 pub(crate) fn next_roster(
@@ -227,7 +243,7 @@ pub(crate) fn next_roster(
     let present = before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]);
     // Any stranger could deny that it reaches a hub, so an open run has none.
     let links = if cx.charter.is_open() { Default::default() } else { leader.register.links() };
-    let size = group_size(&cx.charter).min(hubs::largest_group(plan, &links));
+    let size = group_size(&cx.charter, plan.roster.0.len()).min(hubs::largest_group(plan, &links));
     hubs::appoint(plan, &links, plan.roster.demoting(idle).succeed_in_groups_of(size, present, epoch))
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::Peer;
 use crate::types::ids::{BytesPerSecond, Contact, PeerId};
+use crate::types::plan::Plan;
 use crate::types::time::ms;
 use crate::wire::message::{Message, Papers, encoded_len};
 
@@ -51,8 +52,10 @@ impl Peer {
         let (all_direct, undialable_direct) = (relayed.len() <= in_a_hop, undialable <= in_a_detour);
         let direct =
             relayed.extract_if(.., |(contact, _)| all_direct || undialable_direct && contact.address.is_none());
-        let direct: Vec<_> = direct.map(|(contact, _)| (contact, Vec::new())).collect();
-        for (receiver, pass_to) in branches(relayed, in_a_hop).into_iter().chain(direct).take(most) {
+        let mut direct: Vec<_> = direct.map(|(contact, _)| (contact, Vec::new())).collect();
+        let mut branches = branches(relayed, in_a_hop);
+        direct.retain(|(contact, _)| !pass_to_circle(plan, &mut branches, contact.id));
+        for (receiver, pass_to) in branches.into_iter().chain(direct).take(most) {
             let receiver = plan.seat_of(receiver.id).map_or(receiver, |seat| plan.contact(seat));
             self.cx.send(receiver, Message::Papers(Papers { pass_to, ..papers.clone() }));
         }
@@ -69,6 +72,18 @@ fn branches(mut receivers: Vec<(Contact, BytesPerSecond)>, relays: usize) -> Vec
     let mut branches: Vec<_> = receivers.by_ref().take(relays).map(|relay| (relay, Vec::new())).collect();
     receivers.enumerate().for_each(|(at, receiver)| branches[at % relays].1.push(receiver.id));
     branches
+}
+
+/// Adds a member to the shortest branch of a strong relay in its circle, to which it has a connection. False if there is none.
+fn pass_to_circle(plan: &Plan, branches: &mut [(Contact, Vec<PeerId>)], member: PeerId) -> bool {
+    if branches.is_empty() || plan.seat_of(member).is_none() {
+        return false;
+    }
+    let (circle, strong) = (plan.circle_of(member), plan.strong_uplink(plan.home_of(member)).max(1));
+    let is_near = |seat| circle.contains(&seat) && plan.info(seat).uplink.0 >= strong;
+    let near =
+        branches.iter_mut().filter(|(relay, _)| relay.address.is_some() && plan.seat_of(relay.id).is_some_and(is_near));
+    near.min_by_key(|(_, rest)| rest.len()).map(|(_, rest)| rest.push(member)).is_some()
 }
 
 #[cfg(test)]

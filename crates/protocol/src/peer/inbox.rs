@@ -142,6 +142,9 @@ impl Peer {
 
     fn on_chunk(&mut self, from: PeerId, ticket: Ticket, label: Label, payload: Payload) {
         let cx = &mut self.cx;
+        if from != cx.me.id {
+            self.uplink.capacity.on_chunk(cx, payload.bytes());
+        }
         let kept = match label {
             Label::Part(_) if !self.replica.has_announced() => false,
             Label::Part(part) => {

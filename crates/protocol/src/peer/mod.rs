@@ -281,7 +281,8 @@ impl Peer {
         for peer in self.cx.begin_tick() {
             self.on_lost(peer);
         }
-        // Only on its group's word, since a peer that is merely cut off from some looks the same to itself.
+        // Mostly on its group's word, since a peer that is merely cut off from some looks much the same to itself.
+        self.round.iter_mut().for_each(|round| round.has_collapsed |= self.uplink.has_collapsed(&self.cx));
         let evicted = self.round.as_ref().is_some_and(Round::is_evicted);
         let mut clogged = if evicted { self.uplink.unclog(&self.cx) } else { Vec::new() };
         // Its group's leader would take a closed connection for its death, and leave it out of a roster made just then.
@@ -373,6 +374,7 @@ impl Peer {
         PeerInfo {
             contact: cx.me,
             uplink: if cx.is_spared { BytesPerSecond(0) } else { self.uplink.promised(cx) },
+            capacity: self.uplink.capacity.told,
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
             disk_failed: disk_failed && cx.stranger.is_none(),
             is_capped: cx.is_capped && cx.charter.speaks_3003(),
@@ -424,6 +426,9 @@ impl Peer {
         }
         self.fetch_missed_seals();
         self.punch();
+        if let Some(part_bytes) = self.round.as_ref().and_then(Round::part_bytes) {
+            self.uplink.capacity.update(self.uplink.advertised(), part_bytes);
+        }
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));
         self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));

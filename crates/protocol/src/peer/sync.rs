@@ -206,6 +206,7 @@ impl Peer {
     fn move_on(&mut self, informer: PeerId, before: Rank, plan: Option<(Arc<Plan>, Duration)>) {
         let (left, tip) = (self.round.take(), self.replica.tip().clone());
         left.iter().for_each(|round| round.note_uploads(&mut self.cx, self.training.offers()));
+        left.iter().for_each(|round| self.uplink.capacity.on_round(round.summed_backlog(), round.is_evicted()));
         if left.as_ref().is_none_or(|round| round.parent.closed != tip.closed) {
             let had_seat = left.as_ref().is_some_and(|round| round.seat.is_some());
             self.uplink.left_out = had_seat && self.training.offers().is_empty();

@@ -21,7 +21,7 @@ use swarmstep_tensor::Hash;
 
 use self::push::Push;
 use self::timetable::Timetable;
-use self::workload::Workload;
+use self::workload::{Mix, Workload};
 use crate::allreduce::delegate::Delegate;
 use crate::allreduce::group_leader::{GroupLeader, Word};
 use crate::allreduce::keeper::Keeper;
@@ -77,7 +77,7 @@ pub(crate) struct Round {
     pub seat: Option<Seat>,
     /// When this peer came into it.
     pub entered_at: Time,
-    /// The members of its group that it can dial or has punched a hole to, from whom it fetches updates first.
+    /// The members of its circle that it can dial or has punched a hole to, from whom it fetches updates first.
     pub mates: Vec<Contact>,
     /// If the codec leaves a choice of formats.
     ladder: Option<Ladder>,
@@ -86,6 +86,7 @@ pub(crate) struct Round {
     rations: [Samples; 2],
     timetable: Timetable,
     workload: Workload,
+    mix: Option<Mix>,
     /// See [`time_to_serve`](Self::time_to_serve).
     serving: Duration,
     /// The states that this epoch's gradients may be computed on.
@@ -120,6 +121,10 @@ pub(crate) struct Round {
     /// As last told to the user.
     stage: Option<Stage>,
     stepped_down: bool,
+    /// Once it has been evicted, whether it was still taking chunks at a good pace.
+    was_only_busy: Option<bool>,
+    /// Whether this peer has found that its link [has collapsed](Uplink::has_collapsed).
+    pub has_collapsed: bool,
     /// Whether this peer has been behind in it because its few servers were too busy. Each further epoch would take their time.
     was_starved: bool,
     /// Whether it has dialled its partners for the close.
@@ -135,7 +140,7 @@ impl Round {
         let (parent, vouchers) = (chain.tip().clone(), chain.last_update().map_or(&[][..], |update| &update.vouchers));
         let seat = plan.seat_of(cx.me.id).filter(|_| may_sit);
         let place = plan.deciders.iter().position(|&decider| Some(decider) == seat);
-        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.contact(mate));
+        let mates = plan.circle_of(cx.me.id).iter().map(|&mate| plan.contact(mate));
         Self {
             seat,
             entered_at: cx.now,
@@ -144,6 +149,7 @@ impl Round {
             past: Past::default(),
             rations: [ration::samples(&cx.charter, &plan, chain.last_update()), Samples(0)],
             workload: Workload::default(),
+            mix: chain.last_update().and_then(|update| Mix::of(&cx.charter, update, &plan)),
             serving: Duration::ZERO,
             timetable: Timetable::new(cx.now, &cx.charter, &plan, None),
             bases: parent.next_bases(cx.charter.staleness),
@@ -166,6 +172,8 @@ impl Round {
             bequest: None,
             stage: None,
             stepped_down: false,
+            was_only_busy: None,
+            has_collapsed: false,
             was_starved: false,
             warm: false,
             next_greeting_at: cx.now,
@@ -350,7 +358,7 @@ impl Round {
         exchange: &mut Exchange,
         keeper: &mut Keeper,
     ) -> Option<Outcome> {
-        self.step_down(cx);
+        self.step_down(cx, status.uplink);
         self.pass_over_idle_leader(cx, status.uplink, keeper.slowness());
         self.cast(cx);
         let lag = status.behind_for.map(|_| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
@@ -369,6 +377,7 @@ impl Round {
             );
         }
         self.workload.note(cx, self.member.owner.is_summing() || keeper.is_stepping());
+        self.workload.note_backlog(cx, self.member.owner.full_job());
         self.queue_pushes(cx, keeper);
         self.lead_round(cx, status, exchange);
         self.greet_absentees(cx);
@@ -394,6 +403,7 @@ impl Round {
             ask: &delegate.ask,
             dropouts: self.past.dropouts,
             head_start,
+            shrinkage: self.mix.map(|mix| mix.shrinkage),
             report_gap: self.member.follower.gap(cx, &self.plan),
             swarm_layout: delegate.layout.as_ref(),
             outlook,
@@ -447,6 +457,16 @@ impl Round {
         {
             cx.note(Note::Reached { epoch: self.parent.epoch.next(), stage });
         }
+    }
+
+    /// The mean part's size, if this peer may own chunks and its capacity will say how many.
+    pub fn part_bytes(&self) -> Option<f64> {
+        self.mix.filter(|_| self.seat.is_none_or(|seat| self.plan.serves_group(seat))).map(|mix| mix.part_bytes)
+    }
+
+    /// See [`Workload::backlog`].
+    pub fn summed_backlog(&self) -> (u64, Duration) {
+        self.workload.backlog
     }
 
     /// Whether the step is spreading ahead of a seal that waits for a chain of messages.

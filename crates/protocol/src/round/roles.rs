@@ -62,10 +62,12 @@ impl Round {
     }
 
     /// A peer that is too slow to own chunks gives up its keys too, once, since its orders would queue behind its data.
-    /// So does a swarm key's leader that is too slow for its crowd.
-    pub(super) fn step_down(&mut self, cx: &mut Context) {
+    /// So does a swarm key's leader that is too slow for its crowd. One that is only busy is soon relieved, and its
+    /// successor would have everything summed again.
+    pub(super) fn step_down(&mut self, cx: &mut Context, uplink: &Uplink) {
         let outclassed = self.round_leader.as_ref().is_some_and(|leader| leader.is_outclassed(cx, &self.plan));
-        let evicted = self.is_evicted();
+        let is_busy = || cx.one_state && uplink.capacity.is_taking_well(cx);
+        let evicted = self.has_collapsed || self.is_evicted() && !*self.was_only_busy.get_or_insert_with(is_busy);
         if !evicted && !outclassed || std::mem::replace(&mut self.stepped_down, true) {
             return;
         }
@@ -168,6 +170,8 @@ impl Round {
 
     /// Whether it has been found too slow to own chunks, in either round.
     pub fn is_evicted(&self) -> bool {
-        self.member.owner.is_evicted() || self.delegate.as_ref().is_some_and(|delegate| delegate.owner.is_evicted())
+        self.has_collapsed
+            || self.member.owner.is_evicted()
+            || self.delegate.as_ref().is_some_and(|delegate| delegate.owner.is_evicted())
     }
 }

@@ -21,7 +21,7 @@ impl Round {
     /// What will wait for this peer to have the update.
     fn claim(&self, cx: &Context, status: &Status, exchange: &Exchange) -> Claim {
         let plan = &*self.plan;
-        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().filter(|&&mate| !plan.serves_group(mate));
+        let mates = plan.circle_of(cx.me.id).iter().filter(|&&mate| !plan.serves_group(mate));
         let strong = self.strong_uplink(cx.me.id);
         let carriers = mates.map(|&mate| plan.info(mate)).filter(|mate| mate.uplink.0 >= strong);
         let place = carriers.clone().position(|mate| mate.contact.id == cx.me.id);
@@ -56,18 +56,19 @@ impl Round {
     fn has_strong_owner(&self, cx: &Context) -> bool {
         let strong_uplink = self.strong_uplink(cx.me.id);
         let mut owners = self.member.contributions.layout().into_iter().flat_map(|layout| layout.owners());
-        owners.any(|owner| self.plan.info(owner).uplink.0 >= strong_uplink)
+        let circle = self.plan.circle_of(cx.me.id);
+        owners.any(|owner| self.plan.info(owner).uplink.0 >= strong_uplink && circle.contains(&owner))
     }
 
-    /// The chunks that this peer brings into its group besides its own. Each enters the way that its sum left, over a
-    /// connection that is open already, unless its owner is weak. Those the strong owners share out.
+    /// The chunks that this peer brings into its circle besides its own. Each enters the way that its sum left, over a
+    /// connection that is open already, unless its owner is weak or elsewhere. Those the strong owners share out.
     fn adopted(&self) -> Vec<u32> {
         let Some((seat, layout)) = self.seat.zip(self.member.contributions.layout()) else { return Vec::new() };
         let strong_uplink = self.strong_uplink(self.plan.contact(seat).id);
-        let (strong, weak): (Vec<_>, Vec<_>) = layout
-            .slices()
-            .into_iter()
-            .partition(|(owner, _)| *owner == seat || self.plan.info(*owner).uplink.0 >= strong_uplink);
+        let circle = self.plan.circle_of(self.plan.contact(seat).id);
+        let is_strong = |owner: &Seat| self.plan.info(*owner).uplink.0 >= strong_uplink && circle.contains(owner);
+        let (strong, weak): (Vec<_>, Vec<_>) =
+            layout.slices().into_iter().partition(|(owner, _)| *owner == seat || is_strong(owner));
         let Some(place) = strong.iter().position(|(owner, _)| *owner == seat) else { return Vec::new() };
         weak.into_iter().flat_map(|(_, slice)| slice).skip(place).step_by(strong.len()).collect()
     }

@@ -2,8 +2,15 @@
 
 use std::time::Duration;
 
+use swarmstep_tensor::Stage;
+
 use crate::runtime::context::Context;
+use crate::types::charter::Charter;
+use crate::types::plan::Plan;
+use crate::types::roster::has_large_sums;
+use crate::types::seal::Update;
 use crate::types::time::Time;
+use crate::wire::action::JobId;
 
 #[derive(Default)]
 pub(super) struct Workload {
@@ -11,6 +18,34 @@ pub(super) struct Workload {
     pub last: Duration,
     so_far: Duration,
     busy_since: Option<Time>,
+    /// The parts in this round's [full jobs](crate::allreduce::owner::Owner::full_job), and how long those took.
+    pub backlog: (u64, Duration),
+    full_job: Option<((JobId, u64), Time)>,
+}
+
+/// What a large sum is made of, if that is like the last.
+#[derive(Clone, Copy)]
+pub(super) struct Mix {
+    /// See [`Word::shrinkage`](crate::allreduce::group_leader::Word::shrinkage).
+    pub shrinkage: f64,
+    /// The mean part's size.
+    pub part_bytes: f64,
+}
+
+impl Mix {
+    /// `None` in a run whose chunks are dealt by the uplinks alone.
+    pub fn of(charter: &Charter, last: &Update, plan: &Plan) -> Option<Self> {
+        if !charter.speaks_3003() || !has_large_sums(charter) {
+            return None;
+        }
+        let contributions = last.groups.iter().flatten();
+        let count = |format| contributions.clone().filter(|it| it.format == Some(format)).count() as u64;
+        let formats = charter.formats_for_many_samples().chain(charter.upload_formats());
+        let bytes = formats.map(|format| count(format) * charter.upload_bytes(Some(format))).sum::<u64>().max(1) as f64;
+        let parts = contributions.count() as f64 * f64::from(charter.model.gradient_chunks());
+        let sum_bytes = plan.groups.len() as u64 * charter.bytes(Stage::GroupSum);
+        Some(Self { shrinkage: sum_bytes as f64 / bytes, part_bytes: bytes / parts })
+    }
 }
 
 impl Workload {
@@ -18,6 +53,14 @@ impl Workload {
     pub fn note(&mut self, cx: &Context, is_busy: bool) {
         self.so_far += self.busy_since.map(|since| cx.since(since)).unwrap_or_default();
         self.busy_since = is_busy.then_some(cx.now);
+    }
+
+    /// The same, with the full job that is running.
+    pub fn note_backlog(&mut self, cx: &Context, running: Option<(JobId, u64)>) {
+        if let Some(((_, parts), began)) = self.full_job.take_if(|(job, _)| Some(*job) != running) {
+            self.backlog = (self.backlog.0 + parts, self.backlog.1 + cx.since(began));
+        }
+        self.full_job = self.full_job.or(running.map(|job| (job, cx.now)));
     }
 
     pub fn next_round(&self) -> Self {

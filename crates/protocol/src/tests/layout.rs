@@ -5,7 +5,8 @@ use proptest::prelude::*;
 
 use crate::BytesPerSecond;
 use crate::types::ids::Seat;
-use crate::types::layout::Layout;
+use crate::types::layout::{Capacity, Layout};
+use crate::types::roster::PeerInfo;
 
 fn candidates(uplinks: &[u32]) -> Vec<(Seat, BytesPerSecond)> {
     (0..).map(Seat).zip(uplinks.iter().copied().map(BytesPerSecond)).collect()
@@ -31,6 +32,25 @@ fn a_far_slower_peer_owns_nothing_and_a_far_faster_one_not_everything() {
 #[test]
 fn peers_that_are_all_unmeasured_share_alike() {
     assert_eq!(shares(9, &[0; 3]), [3; 3]);
+}
+
+#[test]
+fn slow_uplinks_own_as_much_as_their_downlinks_take_while_the_sum_is_small_beside_its_parts() {
+    let cable_over_fibre = |shrinkage| {
+        let limit = |down, up| f64::from(Capacity::default().following(down).limit(BytesPerSecond(up), shrinkage).0);
+        (100.0 * limit(32e6, 4_000_000) / limit(64e6, 32_000_000)).round()
+    };
+    assert_eq!([0.02, 1.0 / 12.0, 1.0].map(cable_over_fibre), [50.0, 25.0, 13.0]);
+}
+
+#[test]
+fn a_capacity_takes_no_room_in_a_peer_info_and_does_not_follow_jitter() {
+    let (plain, capacity) = (crate::fixtures::info(1, true, 1000), Capacity::default().following(1e12));
+    let measured = PeerInfo { capacity, disk_failed: true, ..plain.clone() };
+    let bytes = postcard::to_stdvec(&measured).unwrap();
+    assert_eq!((bytes.len(), postcard::from_bytes(&bytes)), (postcard::to_stdvec(&plain).unwrap().len(), Ok(measured)));
+    let capacity = Capacity::default().following(32e6);
+    assert_eq!([27e6, 39e6, 45e6].map(|speed| capacity.following(speed) == capacity), [true, true, false]);
 }
 
 #[test]

@@ -70,6 +70,19 @@ impl Swarm {
 }
 
 #[test]
+fn the_shards_whose_sums_come_last_go_to_quick_keepers_though_slow_ones_have_others() {
+    let (mut swarm, is_fibre) = (Swarm::new(), |keeper: &u32| keeper.is_multiple_of(4));
+    let mut keepers = swarm.round((0..64).map(measured));
+    for _ in 0..3 {
+        assert!(!keepers.iter().all(is_fibre) && keepers.iter().rev().take(8).all(is_fibre), "{keepers:?}");
+        let leaver = keepers[keepers.len() - 1];
+        let staying =
+            Vec::from_iter((0..64).filter(|index| *index != leaver && (!is_fibre(index) || keepers.contains(index))));
+        keepers = swarm.round(staying.into_iter().map(measured));
+    }
+}
+
+#[test]
 fn under_churn_and_jitter_only_the_shards_of_those_who_leave_move() {
     let mut swarm = Swarm::new();
     let mut keepers = swarm.round((0..320).map(measured));

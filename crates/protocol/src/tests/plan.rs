@@ -111,3 +111,20 @@ fn false_demotions_take_no_deciders_place_and_the_liar_who_then_fails_stands_las
     let next = plan(1, &framed.roster.demoting(&framed.deciders[..1]).succeed(with_liars(100, 20), Epoch(1)));
     assert!(is_liar(&next, next.deciders.last().unwrap()));
 }
+
+#[test]
+fn a_large_group_spreads_in_circles_that_each_have_strong_peers_and_keep_their_weak_ones() {
+    let circles = |strong: u32, first: u32| {
+        let infos =
+            (first..130).map(|index| info(index, index % 2 == 0, if index > 130 - 2 * strong - 1 { 900 } else { 90 }));
+        let plan = plan(0, &Roster::default().succeed_in_groups_of(130, infos, Epoch(0)));
+        let peers =
+            |circle: &Vec<Seat>| BTreeSet::from_iter(circle.iter().map(|&seat| plan.contact(seat).id.incarnation));
+        assert!((first..130).all(|index| plan.circle_of(peer(index)).contains(&plan.seat_of(peer(index)).unwrap())));
+        Vec::from_iter(plan.groups[0].circles.iter().map(peers))
+    };
+    let strong = |circle: &BTreeSet<u64>| circle.iter().filter(|&&index| index >= 106 && index % 2 == 0).count();
+    assert_eq!(Vec::from_iter(circles(12, 0).iter().map(strong)), [6, 6]);
+    assert!(circles(12, 5).iter().zip(circles(12, 0)).all(|(after, before)| after.is_subset(&before)));
+    assert_eq!(circles(5, 0).len(), 1);
+}

@@ -2,6 +2,7 @@
 
 mod blob;
 mod busy_owner;
+mod capacity;
 mod catch_up_quota;
 mod download;
 mod exchange;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use swarmstep_tensor::Stage;
 
 use super::busy_owner::BusyOwner;
+use super::capacity::CapacityMeter;
 use super::parallelism::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
@@ -17,6 +18,7 @@ use crate::runtime::detour::CHUNKS_UNDER_WAY;
 use crate::types::ids::{BytesPerSecond, Contact, PeerId};
 use crate::types::payload::Payload;
 use crate::types::time::{Time, ms};
+use crate::types::timing::SILENCE;
 use crate::wire::message::{Label, Level, Message, Part, Ticket};
 
 /// The window holds this much of the link's time, beyond the quickest round trip seen.
@@ -81,6 +83,7 @@ pub(crate) struct Uplink {
     speed: Speedometer,
     uploads: Uploads,
     busy_owner: BusyOwner,
+    pub capacity: CapacityMeter,
     breadth: Breadth,
     quickest: Option<Duration>,
     /// When this busy spell began, and what it has sent.
@@ -111,6 +114,9 @@ impl Uplink {
     /// The speed to put on this peer's peer info, by which it is given work. It falls as soon as the link seems to, and
     /// while this process barely runs.
     pub fn promised(&self, cx: &Context) -> BytesPerSecond {
+        if self.is_blocked(cx) {
+            return BytesPerSecond(self.advertised().0 / CHOKED);
+        }
         let is_impaired = cx.stutter.is_on() || self.is_choked(cx, |flight| flight.telling);
         let speed = BytesPerSecond(self.advertised().0 / if is_impaired { CHOKED } else { 1 });
         if cx.stutter.is_on() { speed } else { speed.max(self.busy_owner.floor(cx.now)) }
@@ -124,7 +130,22 @@ impl Uplink {
     /// Whether nothing is getting through, going by the chunks that count as `evidence`.
     fn is_choked(&self, cx: &Context, evidence: fn(&Flight) -> bool) -> bool {
         let late = VERY_LATE * self.expected(cx);
-        self.kept_waiting(cx, late, evidence) >= WITNESSES && cx.since(self.prompt_at) > late / 2
+        cx.since(self.prompt_at) > late / 2 && self.kept_waiting(cx, late, evidence) >= WITNESSES
+    }
+
+    /// Whether a large model's chunks get through in neither direction. Some receivers have slow downlinks, but not so many.
+    fn is_blocked(&self, cx: &Context) -> bool {
+        let is_choked = || {
+            self.is_choked(cx, |flight| flight.telling)
+                || self.is_choked(cx, |_| true) && self.kept_waiting(cx, self.expected(cx), |_| true) >= 3 * WITNESSES
+        };
+        cx.one_state && self.flights.len() >= WITNESSES && !self.capacity.is_taking_well(cx) && is_choked()
+    }
+
+    /// Whether it has been blocked for so long that no word of its leaders may reach it, though they have not gone.
+    pub fn has_collapsed(&self, cx: &Context) -> bool {
+        let is_heard = || self.acked_at.is_some_and(|at| cx.since(at) < SILENCE / 2);
+        cx.since(self.prompt_at.max(self.spell.0)) > SILENCE && is_heard() && self.is_blocked(cx)
     }
 
     /// If the link is choked, takes it for as slow as was promised, and gives the receivers to hang up on. What is
@@ -198,6 +219,13 @@ impl Uplink {
             Some(quickest) => self.upload_speed().time_for(bytes) + quickest.min(ms(300)),
             None => Duration::ZERO,
         }
+    }
+
+    /// The same for bytes that are under way, which a link that has just choked will need far longer for.
+    pub fn time_left_for(&self, cx: &Context, bytes: u64) -> Duration {
+        let is_long = cx.one_state && !cx.stutter.is_on();
+        let slowing = if is_long { self.advertised().0 / self.promised(cx).0.max(1) } else { 1 };
+        self.time_for(bytes) * slowing.max(1)
     }
 
     /// How long a receiver may keep this peer waiting only because of the chunks that are sent beside its own.

@@ -15,6 +15,37 @@ const MAX_SHARE_OF_SMALL_PARTS: f64 = 0.22;
 /// In a larger group the same share is more bytes, so there it is at most so many even shares.
 const MAX_EVEN_SHARES: f64 = 3.0;
 
+/// A second of an owner's uplink counts as so many of its downlink. Its own upload needs it too, and the last chunks of its
+/// sum leave while everybody waits.
+const SENDING_OVER_TAKING: f64 = 3.0;
+
+/// How many bytes of parts a second a peer can take and sum, on a scale that fits in a few bits. The default is unmeasured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Capacity(pub(super) u8);
+
+impl Capacity {
+    pub(super) const BITS: u32 = 5;
+    /// The bytes a second of the lowest step, and how many steps double that.
+    const SCALE: (f64, f64) = (1e6, 3.0);
+
+    /// The step for this speed, unless this one is within a step of it.
+    pub(crate) fn following(self, bytes_per_s: f64) -> Self {
+        let step =
+            (1.0 + (bytes_per_s / Self::SCALE.0).log2() * Self::SCALE.1).clamp(1.0, f64::from((1 << Self::BITS) - 1));
+        if bytes_per_s == 0.0 || (step - f64::from(self.0)).abs() < 1.0 { self } else { Self(step.round() as u8) }
+    }
+
+    pub(crate) fn bytes_per_s(self) -> Option<f64> {
+        self.0.checked_sub(1).map(|step| Self::SCALE.0 * (f64::from(step) / Self::SCALE.1).exp2())
+    }
+
+    /// The `uplink` that an owner with this capacity has a use for, where its sums are `shrinkage` times as large as their parts.
+    pub(crate) fn limit(self, uplink: BytesPerSecond, shrinkage: f64) -> BytesPerSecond {
+        let bytes_per_s = self.bytes_per_s().unwrap_or(uplink.0.into());
+        uplink.min(BytesPerSecond((bytes_per_s * shrinkage * SENDING_OVER_TAKING).ceil() as u32))
+    }
+}
+
 /// The owner of each chunk.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Layout(Arc<[Seat]>);

@@ -20,6 +20,9 @@ pub const MAX_DECIDERS: usize = 7;
 const LEADERS_PER_KEY: usize = 4;
 /// The second round has two owners for every group, and at least this many where there are enough strong peers.
 const MIN_SWARM_OWNERS: usize = 12;
+/// Everybody in a circle tells the others which chunks it has, so its cost goes as the square of its size.
+const CIRCLE_SIZE: usize = 64;
+const STRONG_PER_CIRCLE: usize = 3;
 /// The optimizer's work alone never calls for more owners than this.
 pub const MAX_KEEPERS: usize = 64;
 
@@ -43,6 +46,8 @@ pub struct GroupPlan {
     pub leaders: Vec<Seat>,
     /// The undialable members to whom the others punch holes. They serve those who get through, and may become hubs.
     pub nominees: Vec<Seat>,
+    /// Its members again, in the parts within which updates and seals are passed on. Only a large group has several.
+    pub circles: Vec<Vec<Seat>>,
 }
 
 /// Who does what in one round.
@@ -101,7 +106,8 @@ impl Plan {
             let mut line = closest_strong(&roster, &seats, key, leaders);
             line.sort_by_key(demotion);
             line.truncate(leaders);
-            GroupPlan { key, leaders: line, nominees: hubs::nominees(&roster, &seats), seats }
+            let (nominees, circles) = (hubs::nominees(&roster, &seats), circles(&roster, &seats));
+            GroupPlan { key, leaders: line, nominees, circles, seats }
         };
         let mut groups: Vec<GroupPlan> = members.into_iter().enumerate().map(group).collect();
 
@@ -210,6 +216,13 @@ impl Plan {
         }
     }
 
+    /// The part of that group with which it exchanges updates.
+    pub(crate) fn circle_of(&self, id: PeerId) -> &[Seat] {
+        let (circles, seat) = (&self.groups[self.home_of(id) as usize].circles, self.seat_of(id));
+        let own = circles.iter().find(|circle| seat.is_some_and(|seat| circle.binary_search(&seat).is_ok()));
+        own.unwrap_or(&circles[lot(id) % circles.len()])
+    }
+
     /// See [`Member::is_hub`].
     pub(crate) fn is_hub(&self, seat: Seat) -> bool {
         self.roster.0[seat.0 as usize].is_hub
@@ -293,6 +306,28 @@ fn deciders(roster: &Roster, line: &[Seat]) -> Vec<Seat> {
     }
     ranked.sort_unstable_by_key(|&(_, at)| at);
     ranked.into_iter().map(|(_, at)| line[at]).collect()
+}
+
+/// Cuts a group into circles. Each has its share of the strong peers that can be dialled, and the others stay in theirs from
+/// round to round, which keeps their connections.
+fn circles(roster: &Roster, seats: &[Seat]) -> Vec<Vec<Seat>> {
+    let info = |seat: Seat| &roster.0[seat.0 as usize].info;
+    let served = |seat: Seat| info(seat).is_server().then_some(info(seat).uplink.0);
+    let best = seats.iter().filter_map(|&seat| served(seat)).max().unwrap_or_default();
+    let is_strong = |seat: Seat| served(seat).is_some_and(|uplink| uplink >= best / 2);
+    let strong = seats.iter().filter(|&&seat| is_strong(seat)).count();
+    let count = ((seats.len() + CIRCLE_SIZE / 2) / CIRCLE_SIZE).min(strong / STRONG_PER_CIRCLE).max(1);
+    let (mut circles, mut dealt) = (vec![Vec::new(); count], 0);
+    for &seat in seats {
+        dealt += usize::from(is_strong(seat));
+        circles[if is_strong(seat) { dealt } else { lot(info(seat).contact.id) } % count].push(seat);
+    }
+    circles
+}
+
+/// A random number that lasts for a peer's life.
+fn lot(id: PeerId) -> usize {
+    (Hash(id.key.0).prefix() >> 32) as usize
 }
 
 /// See [`Plan::elders`].

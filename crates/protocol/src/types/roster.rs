@@ -9,6 +9,7 @@ use swarmstep_tensor::Stage;
 use super::branch::Checkpoint;
 use super::charter::Charter;
 use super::ids::{BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, Seat};
+use super::layout::Capacity;
 
 /// The size that groups are kept near.
 pub const GROUP_SIZE: usize = 32;
@@ -23,11 +24,16 @@ const DIALABLE_PER_GROUP: usize = 3;
 /// For how many rosters a leader that held up a round stands at the back of the line.
 const DEMOTION: u8 = 64;
 
-/// The size that a run's groups are kept near. Where a sum is large, half as many groups have half as much to send
-/// while everybody waits, and an owner receives no more. Small sums are not worth twice the connections.
-pub(crate) fn group_size(charter: &Charter) -> usize {
-    let is_large = charter.upload_formats().next().is_some() && charter.bytes(Stage::GroupSum) >= LARGE_SUM_BYTES;
-    if is_large { 2 * GROUP_SIZE } else { GROUP_SIZE }
+/// The size that a run's groups are kept near. Where a sum is large, half as many groups have half as much to encode
+/// and send, so that slow uplinks can own more, and an owner receives no more. A lone group has other rules, and is not sought.
+/// Small sums are not worth twice the connections.
+pub(crate) fn group_size(charter: &Charter, members: usize) -> usize {
+    if has_large_sums(charter) { (members / 2).clamp(2 * GROUP_SIZE, 4 * GROUP_SIZE) } else { GROUP_SIZE }
+}
+
+/// Whether a group's sum is large, and larger than its members' contributions.
+pub(crate) fn has_large_sums(charter: &Charter) -> bool {
+    charter.upload_formats().next().is_some() && charter.bytes(Stage::GroupSum) >= LARGE_SUM_BYTES
 }
 
 /// What a peer says of itself.
@@ -38,6 +44,8 @@ pub struct PeerInfo {
     pub contact: Contact,
     /// Its measured uplink; zero until it has been measured, and while it [is spared](Self::is_spared).
     pub uplink: BytesPerSecond,
+    /// How fast it takes and sums parts, where it may own chunks of a large sum. Never measured before version 3003.
+    pub capacity: Capacity,
     /// The checkpoints that it has on its disk, synced and verified.
     pub checkpoints: Vec<Checkpoint>,
     /// Whether its disk has lately failed or fallen behind, so that others had better be the holders.
@@ -79,17 +87,29 @@ struct PackedInfo<C> {
 const HAS_FAILED: u8 = 1;
 const IS_STRANGER: u8 = 1 << 1;
 const IS_CAPPED: u8 = 1 << 2;
+const CAPACITY_SHIFT: u32 = u8::BITS - Capacity::BITS;
 
 impl Serialize for PeerInfo {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let &Self { contact, uplink, ref checkpoints, disk_failed, is_capped, invitation, stranger, wakes, started } =
-            self;
+        let &Self {
+            contact,
+            uplink,
+            capacity,
+            ref checkpoints,
+            disk_failed,
+            is_capped,
+            invitation,
+            stranger,
+            wakes,
+            started,
+        } = self;
         let flags = [
             (stranger.map_or(disk_failed, |it| it.has_defaulted), HAS_FAILED),
             (stranger.is_some(), IS_STRANGER),
             (is_capped, IS_CAPPED),
         ];
-        let flags = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).sum();
+        let flags = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).sum::<u8>();
+        let flags = flags | capacity.0 << CAPACITY_SHIFT;
         let invitation = stranger.map(|it| it.invitation).or(invitation);
         PackedInfo { contact, uplink, checkpoints, flags, invitation, wakes, started }.serialize(serializer)
     }
@@ -105,6 +125,7 @@ impl From<PackedInfo<Vec<Checkpoint>>> for PeerInfo {
         Self {
             contact,
             uplink,
+            capacity: Capacity(flags >> CAPACITY_SHIFT),
             checkpoints,
             disk_failed,
             is_capped: has(IS_CAPPED),

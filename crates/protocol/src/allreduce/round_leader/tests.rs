@@ -122,3 +122,30 @@ fn a_seal_waits_for_the_members_of_a_leader_that_has_stepped_down_until_they_hav
     let waits = [(1, Some(8)), (1, None), (0, Some(4)), (0, Some(8))].map(|(index, heads)| waits_after(index, heads));
     assert_eq!(waits, [false, true, true, false]);
 }
+
+#[test]
+fn a_successor_keeps_the_plan_that_it_was_told_or_waits_for_every_groups_means() {
+    let charter = Charter { codec: swarmstep_tensor::Codec::FITTED, ..Charter::clone(&CHARTER) };
+    let ladder = crate::types::schedule::Ladder::new(&charter, 64, None).unwrap();
+    let planner = Planner { ladder: &ladder, target: charter.target, staleness: 1, arithmetic: Duration::ZERO };
+    let none = Duration::ZERO.into();
+    let means = Means {
+        speed: BytesPerSecond(1000),
+        delay: none,
+        serving: none,
+        rate: 1.0,
+        lag: none,
+        tail: None,
+        encoding: none,
+    };
+    let planned = |groups: u32, told| {
+        let (mut cx, mut leader) = (context(peer(0)), leader_after(Arc::new(OneInvitation), |_, _| {}));
+        (0..groups).for_each(|index| leader.on_means(peer(index), vec![means]));
+        leader.forecast.set(cx.now, Outlook::Closing);
+        leader.plan_next(&mut cx, &Plan::new(Hash::default(), 1, roster(64)), &planner, told);
+        leader.next_schedule
+    };
+    let whole = planner.plan(&[means; 2]);
+    assert!(whole.is_some());
+    assert_eq!([planned(1, None), planned(1, whole), planned(2, None)], [None, whole, whole]);
+}
