@@ -10,10 +10,9 @@ use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
-use crate::types::roster::{PeerInfo, Roster, group_size, has_large_sums};
+use crate::types::roster::{PeerInfo, Roster, group_size};
 use crate::types::seal::{Body, Course, Eras, LeaseTerms, Seal, Update};
 use crate::types::time::ms;
-use crate::types::timing::SILENCE;
 
 /// A round this young has computed little, and so loses little by being given up.
 const YOUNG: Duration = ms(3000);
@@ -211,21 +210,6 @@ pub(crate) fn has_lost_quorum(cx: &Context, leader: &RoundLeader, plan: &Plan) -
     let head_of_line = cx.longest_head_of_line(plan.deciders.iter().map(|&seat| plan.contact(seat).id));
     leader.lacks_quorum_for(cx) > QUORUM_PATIENCE + 2 * head_of_line
         && 8 * leader.register.heads().max(1) >= plan.roster.0.len()
-}
-
-/// Whether to deal a large model's roles again, now that the uplinks are measured and little has been uploaded. A leader
-/// that was drawn blind may need ten seconds to hand out a seal, and a keeper keeps its shards for good.
-pub(crate) fn was_dealt_blind(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
-    let is_measured = |info: &&PeerInfo| info.uplink.0 > 0;
-    let seats = plan.roster.0.len();
-    plan.groups.len() > 1
-        && leader.stage().is_none()
-        && leader.age(cx) > SILENCE
-        && 2 * plan.roster.0.iter().map(|member| &member.info).filter(is_measured).count() < seats
-        && 10 * leader.register.present().filter(is_measured).count() >= 9 * seats
-        && 4 * leader.offered().0 < cx.charter.target.0
-        && cx.charter.speaks_3003()
-        && has_large_sums(&cx.charter)
 }
 
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the

@@ -178,7 +178,8 @@ impl Peer {
         let standing = self.standing();
         if let Some(infos) = self.lobby.search(&mut self.cx, &standing, &plan) {
             let idle = self.round.as_ref().map(|round| round.idle_leaders(&self.cx)).unwrap_or_default();
-            let size = group_size(&self.cx.charter, infos.len());
+            // A leader that is drawn before its uplink is measured may be too weak for a large group.
+            let size = group_size(&self.cx.charter, infos.iter().filter(|info| info.uplink.0 > 0).count());
             self.start_view(plan.roster.demoting(&idle).succeed_in_groups_of(size, infos, standing.tip.epoch), false);
         } else if self.lobby.has_new_leader(&self.cx) {
             self.tell_waiting();

@@ -53,8 +53,6 @@ impl Restart<'_> {
             outdated.or_else(|| needs_upkeep().then_some(Reason::UpkeepAtLimit))
         } else if decision::predates_rollback(cx, leader, plan, parent) {
             Some(Reason::Rollback)
-        } else if !self.decider.is_engaged() && decision::was_dealt_blind(cx, leader, plan) {
-            Some(Reason::Measured)
         } else if self.has_ending || !self.may_interrupt(cx) {
             None
         } else if decision::should_regroup(cx, leader, plan, upload) {

@@ -26,13 +26,11 @@ pub enum RestartReason {
     Upkeep,
     /// A peer has come, woken or lost its address, and no seal will say so soon.
     NewInfos,
-    /// Its roles were dealt before any uplink was measured, and they are now.
-    Measured,
 }
 
 impl RestartReason {
     /// Every one, so that those which never fire can be counted too.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 11] = [
         Self::LostQuorum,
         Self::Disputed,
         Self::Outvoted,
@@ -44,7 +42,6 @@ impl RestartReason {
         Self::GuestsBringQuorum,
         Self::Upkeep,
         Self::NewInfos,
-        Self::Measured,
     ];
 }
 
