@@ -129,7 +129,7 @@ impl Eviction {
         let mut uplinks: Vec<_> = staff.iter().map(|(_, uplink)| *uplink).filter(|uplink| uplink.0 > 0).collect();
         uplinks.sort_unstable();
         let bytes = DOUBT_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution);
-        let is_heavy = cx.one_state && cx.charter.model.steps_at_owners();
+        let is_heavy = cx.is_heavy();
         let is_lag = is_heavy && failing == Failing::Stuck;
         let bytes =
             bytes.max(if is_lag { cx.charter.bytes(Stage::Contribution) / DOUBT_CONTRIBUTION_PARTS } else { 0 });

@@ -273,7 +273,7 @@ impl GroupLeader {
         self.reducer.set_churn(word.dropouts.churn, kept.max(few));
         self.await_uploads(cx, word);
         self.watch_strangers(cx, word);
-        let fed = self.entries.values().filter(|entry| entry.fed_at.is_some() && cx.one_state);
+        let fed = self.entries.values().filter(|entry| entry.fed_at.is_some() && cx.is_heavy());
         self.reducer.done = fed.filter_map(|entry| entry.seat).collect();
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);

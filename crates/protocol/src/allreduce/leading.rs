@@ -56,7 +56,7 @@ impl Tenure {
         // It hears of this leader, and then answers, behind whatever chunks are under way.
         let is_due = || self.age(cx) >= SILENCE + 2 * cx.head_of_line(listed.contact.id);
         // A large model's seal may reach it late, while it still passes the last update on.
-        let is_heard = || cx.one_state && cx.is_present(listed.contact.id, self.since);
+        let is_heard = || cx.is_heavy() && cx.is_present(listed.contact.id, self.since);
         let is_on_its_way = || !self.accounted.contains(&seat) && (!is_due() || is_heard());
         let (info, may_own) = reported.unwrap_or_else(|| (listed, is_on_its_way()));
         let uplink = if info.is_spared() { BytesPerSecond::LAST_RESORT } else { info.uplink };

@@ -66,7 +66,7 @@ impl Round {
     /// successor would have everything summed again.
     pub(super) fn step_down(&mut self, cx: &mut Context, uplink: &Uplink) {
         let outclassed = self.round_leader.as_ref().is_some_and(|leader| leader.is_outclassed(cx, &self.plan));
-        let is_busy = || cx.one_state && uplink.capacity.is_taking_well(cx);
+        let is_busy = || cx.is_heavy() && uplink.capacity.is_taking_well(cx);
         let evicted = self.has_collapsed || self.is_evicted() && !*self.was_only_busy.get_or_insert_with(is_busy);
         if !evicted && !outclassed || std::mem::replace(&mut self.stepped_down, true) {
             return;

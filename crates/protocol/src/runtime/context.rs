@@ -335,6 +335,11 @@ impl Context {
         self.since(self.signs.get(&peer).map(|signs| signs.heard).unwrap_or_default())
     }
 
+    /// Whether owners step a large model. Sound ones are then short of processor in every round, and dear to replace.
+    pub fn is_heavy(&self) -> bool {
+        self.one_state && self.charter.model.steps_at_owners()
+    }
+
     /// Whether a connection to `peer` is sure to be open still.
     pub fn has_heard_lately(&self, peer: PeerId) -> bool {
         let recent = |signs: &Signs| signs.lost.is_none() && signs.heard > Time::default();

@@ -139,7 +139,7 @@ impl Uplink {
             self.is_choked(cx, |flight| flight.telling)
                 || self.is_choked(cx, |_| true) && self.kept_waiting(cx, self.expected(cx), |_| true) >= 3 * WITNESSES
         };
-        cx.one_state && self.flights.len() >= WITNESSES && !self.capacity.is_taking_well(cx) && is_choked()
+        cx.is_heavy() && self.flights.len() >= WITNESSES && !self.capacity.is_taking_well(cx) && is_choked()
     }
 
     /// Whether it has been blocked for so long that no word of its leaders may reach it, though they have not gone.
@@ -223,7 +223,7 @@ impl Uplink {
 
     /// The same for bytes that are under way, which a link that has just choked will need far longer for.
     pub fn time_left_for(&self, cx: &Context, bytes: u64) -> Duration {
-        let is_long = cx.one_state && !cx.stutter.is_on();
+        let is_long = cx.is_heavy() && !cx.stutter.is_on();
         let slowing = if is_long { self.advertised().0 / self.promised(cx).0.max(1) } else { 1 };
         self.time_for(bytes) * slowing.max(1)
     }
