@@ -130,6 +130,7 @@ fn a_successor_keeps_the_plan_that_it_was_told_or_waits_for_every_groups_means()
     let planner = Planner { ladder: &ladder, target: charter.target, staleness: 1, arithmetic: Duration::ZERO };
     let none = Duration::ZERO.into();
     let means = Means {
+        is_capped: false,
         speed: BytesPerSecond(1000),
         delay: none,
         serving: none,
