@@ -27,14 +27,14 @@ def run_job(command: list[str]) -> None:
     Path("books.txt").write_text("\n".join(topics.values()), "utf-8")
     swarmstep("shard books.txt --tokenizer distilbert/distilgpt2 --length 128 --out shards")
     swarmstep(f"init run.toml --dir run --peer {address}")
-    # Without --vote it would refuse under Wine, where a folder's time of birth changes, as in a copy.
-    swarmstep("invite ada --dir run --out ada.txt --vote")
     first = subprocess.Popen([*command, "join", "--dir", "run/first-peer", "--listen", address])
     try:
         # On Windows a first peer needs this, and only once it runs.
-        while sys.platform == "win32" and subprocess.call([*command, "claim", "--dir", "run/first-peer"]):
+        while subprocess.call([*command, "claim", "--dir", "run/first-peer"]):
             assert first.poll() is None, "the first peer has ended"
             time.sleep(1)
+        # Under Wine a folder looks like a copy, which invites only with --vote and when a peer answers.
+        swarmstep("invite ada --dir run --out ada.txt --vote")
         swarmstep("train ada.txt --dir ada --yes --max-monthly none --listen 127.0.0.1:0 --until-epoch 2")
         swarmstep("export model.safetensors --newest --dir run/first-peer")
     finally:

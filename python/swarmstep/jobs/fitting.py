@@ -80,6 +80,8 @@ class Ways:
         if is_small or torch._dynamo.config.disable:
             return way
         say("Compiling the model, which can take a few minutes the first time...")
+        # An earlier model's compilations would count toward PyTorch's limit.
+        torch.compiler.reset()
         faster, rows = replace(way, takes_head=self._takes_head, is_compiled=True), self._rows(way.rows, math.inf)
         if problem := self._difference(faster, rows, self._gradient(way, rows)):
             say(f"Note: the model is trained without compiling, which is slower ({problem}).")

@@ -59,7 +59,9 @@ class Trainer:
         try:
             self._model, self._ladder = _with_memory(fit) if waits else fit()
         except (MemoryError, RuntimeError) as error:
-            raise machine.no_room_for_a_row() if machine.is_out_of_memory(error) else error from None
+            if machine.is_out_of_memory(error):
+                raise machine.no_room_for_a_row() from None
+            raise
         say(f"Training on {machine.name_of(self._device)}, with {self._ladder.way}. Ctrl-C leaves.")
 
     def _fit(self, preview: Preview, job: LanguageModel, batch_size: int | None) -> tuple[torch.nn.Module, Ladder]:
