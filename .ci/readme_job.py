@@ -27,10 +27,11 @@ def run_job(command: list[str]) -> None:
     Path("books.txt").write_text("\n".join(topics.values()), "utf-8")
     swarmstep("shard books.txt --tokenizer distilbert/distilgpt2 --length 128 --out shards")
     swarmstep(f"init run.toml --dir run --peer {address}")
+    # Not every file system shows that the folder is no copy. On Windows a claim also needs the peer to be running.
+    is_claimed = subprocess.call(claim := [*command, "claim", "--dir", "run/first-peer"]) == 0
     first = subprocess.Popen([*command, "join", "--dir", "run/first-peer", "--listen", address])
     try:
-        # On Windows a first peer needs this, and only once it runs.
-        while subprocess.call([*command, "claim", "--dir", "run/first-peer"]):
+        while not is_claimed and subprocess.call(claim):
             assert first.poll() is None, "the first peer has ended"
             time.sleep(1)
         # Under Wine a folder looks like a copy, which invites only with --vote and when a peer answers.

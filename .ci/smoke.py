@@ -47,12 +47,13 @@ def smoke(folder: Path) -> None:
     (folder / "run.toml").write_text(RECIPE)
     address, first_peer = free_address(), folder / "run" / "first-peer"
     subprocess.run(command("init", folder / "run.toml", "--dir", folder / "run", "--peer", address), check=True)
+    # Not every file system shows that the folder is no copy. On Windows a claim also needs the peer to be running.
+    is_claimed = subprocess.call(claim := command("claim", "--dir", first_peer)) == 0
     helper = subprocess.Popen(command("join", "--dir", first_peer, "--listen", address))
     held: dict[str, dict[int, bytes]] = {"ada": {}, "bob": {}}
     done = threading.Event()
     try:
-        # Not every file system shows that the folder is no copy. On Windows a claim needs a running peer.
-        while subprocess.call(command("claim", "--dir", first_peer)):
+        while not is_claimed and subprocess.call(claim):
             assert helper.poll() is None, "the first peer has ended"
             time.sleep(1)
         with ThreadPoolExecutor() as pool:
