@@ -223,7 +223,7 @@ impl Survey {
         let outer_mark = OuterMark::new(&self.mark_places, charter.run().id, folder, self.identity.key());
         let inner = mark.read()?;
         let marked = inner.max(outer_mark.read());
-        permit::take_offer(folder);
+        permit::void_offer(folder);
         // A peer that cannot write its mark tells no new epoch, and can still serve what it holds.
         mark.repair(marked).unwrap_or_else(|error| warn!("{error}"));
         outer_mark.write(marked);

@@ -21,7 +21,7 @@
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
 //! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next and the number of its [token], and each anchor that changed the voters |
 //! | `votes.place` | where the newest vote file was written, which shows an older one that is moved back |
-//! | `claimed.now` | nothing; from a `claim` of a running peer until that has seen it |
+//! | `claimed.now` | nothing; from a `claim` of a running peer until that has seen it. A peer that starts makes it `void` |
 //! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
 mod addresses;

@@ -16,13 +16,26 @@ const OFFER_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) fn offer(folder: &Path) -> Result<bool, FolderError> {
     let (path, began) = (folder.join(OFFER_FILE), Instant::now());
     file::write(&path, &[])?;
-    while path.exists() && began.elapsed() < OFFER_PATIENCE {
+    while let Some(facts) = fs::metadata(&path).ok().filter(|_| began.elapsed() < OFFER_PATIENCE) {
+        // The peer was starting, and could not tell this offer from an old one.
+        if facts.len() > 0 {
+            file::write(&path, &[])?;
+        }
         std::thread::sleep(Duration::from_millis(50));
     }
-    Ok(!take_offer(folder))
+    Ok(fs::remove_file(path).is_err())
+}
+
+/// For a peer that starts. If it removed the file, a `claim` that is under way would think its word taken.
+pub(super) fn void_offer(folder: &Path) {
+    let path = folder.join(OFFER_FILE);
+    if path.exists() && fs::write(&path, "void").is_err() {
+        let _ = fs::remove_file(path);
+    }
 }
 
 /// Whether there was an offer, which is now gone.
 pub(crate) fn take_offer(folder: &Path) -> bool {
-    fs::remove_file(folder.join(OFFER_FILE)).is_ok()
+    let path = folder.join(OFFER_FILE);
+    fs::metadata(&path).is_ok_and(|facts| facts.len() == 0) && fs::remove_file(path).is_ok()
 }

@@ -7,7 +7,7 @@ use swarmstep_protocol::VoteFile;
 use tempfile::{TempDir, tempdir};
 
 use super::open;
-use crate::disk::permit::{OFFER_FILE, take_offer};
+use crate::disk::permit::{OFFER_FILE, offer, take_offer};
 use crate::disk::token::Tokens;
 use crate::disk::{VOTES_FILE, claim, file, make_founder, vouch, withdraw_claim};
 
@@ -145,4 +145,23 @@ fn a_snapshot_brings_no_claim_of_a_running_peer_back() {
     fs::write(founder.path().join(OFFER_FILE), []).unwrap();
     live(&founder.path());
     assert!(!take_offer(&founder.path()));
+}
+
+#[test]
+fn a_claim_that_comes_while_the_peer_starts_is_not_lost() {
+    let founder = Founder::new();
+    let folder = founder.path();
+    std::thread::scope(|scope| {
+        let claimer = scope.spawn(|| offer(&folder).unwrap());
+        while !folder.join(OFFER_FILE).exists() {
+            std::thread::yield_now();
+        }
+        live(&folder);
+        let mut is_taken = false;
+        while !claimer.is_finished() {
+            is_taken |= take_offer(&folder);
+            std::thread::yield_now();
+        }
+        assert_eq!((claimer.join().unwrap(), is_taken), (true, true));
+    });
 }
