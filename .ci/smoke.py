@@ -32,7 +32,7 @@ def free_address() -> str:
 
 def train(folder: Path, name: str, held: dict[str, dict[int, bytes]], done: threading.Event) -> None:
     """Notes the parameters of each epoch that it reaches, until both peers have reached enough of the same."""
-    invitation = subprocess.check_output(command("invite", name, "--dir", folder / "run"), text=True).strip()
+    invitation = subprocess.check_output(command("invite", name, "--vote", "--dir", folder / "run"), text=True).strip()
     try:
         with swarmstep.Peer(invitation, folder=folder / name, listen="127.0.0.1:0", show_progress=False) as peer:
             while not done.is_set() and len(held["ada"].keys() & held["bob"].keys()) < EPOCHS_TOGETHER:

@@ -92,6 +92,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [rates-for-trained-weights](rates-for-trained-weights.md) | defaults and advice for a run that fine-tunes |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
 | [graphics-cards](graphics-cards.md) | a sum that stays on the device, and a step that does not wait for it |
+| [small-cards](small-cards.md) | a 400M model in 6.5 GB, and `train` against a plain compiled loop |
+| [installing](installing.md) | one command to install, and the Windows wheel under Wine |
 | [framework-counts](framework-counts.md) | how the connectors find what a loss is the mean of, and test it |
 | [checking-rows](checking-rows.md) | every drawn row checked against a fingerprint that shows none, or against other trainers' rows |
 | [same-batches](same-batches.md) | peers that share a seed, and what one unsound batch should cost |
