@@ -3,6 +3,7 @@
 import itertools
 import math
 import os
+from contextlib import nullcontext
 from dataclasses import replace
 from types import SimpleNamespace
 from unittest import mock
@@ -267,3 +268,12 @@ def test_a_trainer_in_float16_scales_its_loss_and_leaves_float16_when_the_model_
     with pytest.warns(UserWarning, match="NaN or infinite"):
         assert "too large for float16" in trains()
     assert min(scales[:4]) > 1000 and set(scales[4:]) == {1}
+
+
+@pytest.mark.parametrize("is_back", [False, True])
+def test_a_full_card_is_refused_at_the_first_start_and_waited_for_after_an_absence(trains, monkeypatch, is_back):
+    language_model = train._language_model
+    monkeypatch.setattr(train, "_language_model", lambda *given: language_model(*given[:-1], is_back))
+    monkeypatch.setattr(machine, "free_bytes", mock.Mock(side_effect=[0, 0, 10**11]))
+    with nullcontext() if is_back else pytest.raises(machine.NoRoomError):
+        assert trains().count("Trying again") == 2
