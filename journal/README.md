@@ -116,6 +116,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |
 | [factors](factors.md) | sending a matrix's strong directions apart, and the codes' noise on real models |
 | [short-rounds](short-rounds.md) | where a 400M epoch's time goes, and what shortened it |
+| [newcomers-first](newcomers-first.md) | a newcomer's share of busy uplinks, and downloads that go on through a seal |
+| [honest-forecasts](honest-forecasts.md) | where uneven swarms lost their compute: top-ups that repeat, and forecasts that counted on idle peers |
 | [one-planner](one-planner.md) | planning who uploads what in an epoch, and probing in long ones |
 | [wavefront](wavefront.md) | sums, steps and spreading chunk by chunk, and the simulator's charges for headers and arithmetic |
 | [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |

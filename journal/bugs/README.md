@@ -458,9 +458,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 706](late-706-look-taken-for-clipping.md) | a look at one layer's gradient was taken for clipping | fixed |
 | [HANG 880](hang-880-rank-ends-in-a-pause.md) | a paused job hangs after SIGTERM to rank 1 | **open** |
 | [LATE 1144](late-1144-full-disk-costs-a-busy-server.md) | a peer with a full disk costs a busy server more where messages overtake chunks | **open** |
-| [LATE 1500](late-1500-newcomers-beside-short-rounds.md) | a newcomer is late where rounds keep the uplinks busy | **open** |
-| [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | **open** |
-| [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | **open** |
+| [LATE 1500](late-1500-newcomers-beside-short-rounds.md) | a newcomer is late where rounds keep the uplinks busy | fixed |
+| [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | fixed |
+| [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |

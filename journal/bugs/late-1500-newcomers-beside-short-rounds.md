@@ -1,12 +1,19 @@
-# LATE 1500: a newcomer is late where rounds keep the uplinks busy
+# LATE 1500: a newcomer was late where rounds keep the uplinks busy
 
-**Open.** **No test reproduces it.**
+**Fixed** in the simulator. The fix has not been run on real peers.
 
 ## How it showed
 
-With 128 real peers at 400M, 8,192 samples an epoch and a tenth killed, three newcomers took up to 74 s to get in step, and one broke promise 4. At 32,768 samples the slowest took 62 s. One simulated newcomer took 62 s too.
-Before rounds were planned, the slowest of fifteen among 800 real peers took 32 s. [The runs](../where-the-time-goes.md).
+With 128 real peers at 400M, 8,192 samples an epoch and a tenth killed, three newcomers took up to 74 s to get in step, and one broke promise 4. Simulated ones took up to 63 s.
 
 ## Cause
 
-The planner keeps the uplinks busy, and sets nothing aside for states. The sealed step goes ahead of most of them too. "Catch up on every uplink in reach, and keep optimizer states over a night" came after those runs, and simulated newcomers then took up to 52 s.
+A cable downlink needs 50 s for the state, so it has ten to spare. Busy donors gave it an eighth of their bytes, and the download stood still at every seal.
+
+## Fix
+
+A newcomer claims a share of each donor's uplink, which grows as it falls behind the minute. Its download goes on through a seal. [The journal](../newcomers-first.md) has the figures.
+
+## Tests
+
+`newcomers_on_cable_are_in_step_in_a_minute_though_short_rounds_keep_the_uplinks_busy`, in `crates/lab/tests/uneven.rs`.

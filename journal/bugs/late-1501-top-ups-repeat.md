@@ -1,12 +1,20 @@
-# LATE 1501: one epoch's second uploads cause the next one's
+# LATE 1501: one epoch's second uploads caused the next one's
 
-**Open.** **No test reproduces it.**
+**Fixed** where epochs are planned, which needs a codec with several formats and version 3003.
 
 ## How it showed
 
-In the simulator, after a tenth of the peers die at once, several epochs in a row can take twice their time. With a target of 800,000 samples and 100 online, seed 817 of lexicon-400m closed 8.5 epochs an hour, where it closed 9.1 before rounds were planned.
-Only 42 to 70% of the uploaded bytes counted there, against 99%.
+In the simulator, once an epoch had fallen short after everybody had cut, the next ones took up to twice their time, often until the run's end.
 
 ## Cause
 
-If the samples fall short once everybody has cut, all upload again, and that takes samples from the next epoch ([the wavefront](../wavefront.md)). In the long epochs, new rosters near the close repeat uploads, which was not traced ([the planner](../one-planner.md)).
+Beside a large state a trainer has one accumulator. To top up, it sets the next epoch's samples aside, and it offered those as soon as that epoch began. From then on it counted as having cut,
+so all else that it computed for that epoch was a top-up, for which it set the one after aside.
+
+## Fix
+
+What was set aside waits for the rest of its epoch's samples, and top-ups are asked for only when they are needed. [The journal](../honest-forecasts.md) has the figures.
+
+## Tests
+
+`one_epochs_second_uploads_do_not_cause_the_next_ones`, in `crates/lab/tests/uneven.rs`.

@@ -27,7 +27,7 @@ Each such introduction is a QUIC handshake. A newcomer uploads parts of the stat
 
 That scenario now keeps the promise. The simulator had dropped most of the newcomers' punches, and [more was changed](../catching-up-on-every-uplink.md).
 Where no hole can be punched, or only thin uplinks have the state, they cannot carry it in a minute. The lab's checker allows for a newcomer's own link and not for its donors', so it counts that as a violation.
-On such uplinks the epochs that close meanwhile also take their share, and a download needs about 1.5 times what the links allow. Three tests in the same file are expected to fail.
+With Muon a download now [takes under 1.25 times what the links allow](../newcomers-first.md). One test in the same file is expected to fail.
 
-On real peers it can be much worse. In `python -m outside --case punched-storm --optimizer muon --seed 14620` the only donor needs 67 s for one copy, and none of seven newcomers is in step after 180 s.
-Each new epoch adds a whole state to their downloads. [That is not traced](../independent-check.md#previews-trellis-and-local-steps-from-db21311a-to-4cdd338c).
+Newcomers shared only a large state. So behind a founder who needs 67 s for one copy of a small one, each fetched its own, and none of seven was in step after 180 s on real peers
+(`python -m outside --case punched-storm --optimizer muon --seed 14620`). They now share any state that takes their donor over 3 s. Six simulated ones need 63 s, and needed over 260. The real case was not played again.

@@ -341,10 +341,7 @@ fn the_two_sides_of_a_cut_give_no_number_to_two_states() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 1502")]
 fn no_peer_waits_for_a_state_without_cause_after_an_order() {
     let failure = swarmstep_lab::fuzz::Case::parse(include_str!("cases/81000367.toml")).unwrap().play().1;
-    let evidence = failure.map(|it| it.to_string()).unwrap_or_default();
-    assert!(!evidence.contains("waits for state without cause"), "known issue LATE 1502: {evidence}");
-    assert_eq!(evidence, "");
+    assert_eq!(failure.map(|it| it.to_string()), None);
 }

@@ -72,8 +72,7 @@ fn links_allow_s(copies: u32, mbit: u32) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 56")]
-fn an_early_riser_is_served_through_punched_holes_but_not_as_fast_as_the_links_allow() {
+fn an_early_riser_is_served_through_punched_holes_nearly_as_fast_as_the_links_allow() {
     let classes = format!(
         "{{ name = 'back', count = 0, spare = 1, {CABLE}, {HIDDEN} }}, {{ name = 'fibre', count = 1, {FIBRE} }},
          {{ name = 'cable', count = 3, {CABLE} }}, {{ name = 'nat', count = 3, {CABLE}, {HIDDEN} }},
@@ -82,19 +81,18 @@ fn an_early_riser_is_served_through_punched_holes_but_not_as_fast_as_the_links_a
     let report = returns(600, &classes, "{ at_s = 300, do = 'quit', class = 'fibre' }").report;
     let limit_s = links_allow_s(1, 6 * 35 + 4 * 10);
     assert!((limit_s / 2.0..0.75 * links_allow_s(1, 3 * 35)).contains(&report.catch_up_s.max), "{report}");
-    assert!(report.catch_up_s.max < 1.25 * limit_s, "known issue LATE 56: the round takes its share of thin uplinks");
+    assert!(report.catch_up_s.max < 1.25 * limit_s, "{limit_s}: {report}");
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 56")]
-fn friends_who_come_back_together_share_one_copy_but_not_as_fast_as_the_links_allow() {
+fn friends_who_come_back_together_share_one_copy_nearly_as_fast_as_the_links_allow() {
     let classes = format!(
         "{{ name = 'back', count = 0, spare = 3, {FIBRE}, {HIDDEN} }}, {{ name = 'cable', count = 4, {CABLE} }}"
     );
     let report = returns(300, &classes, "").report;
     let limit_s = links_allow_s(1, 4 * 35);
     assert!((limit_s / 2.0..2.0 * limit_s).contains(&report.catch_up_s.max), "{report}");
-    assert!(report.catch_up_s.max < 1.25 * limit_s, "known issue LATE 56: the round takes its share of thin uplinks");
+    assert!(report.catch_up_s.max < 1.25 * limit_s, "{limit_s}: {report}");
 }
 
 #[test]
@@ -118,4 +116,52 @@ fn a_batch_of_machines_feeds_itself_and_trains_before_it_is_seated() {
         }
     }
     assert!(has_worked_ahead, "{report}");
+}
+
+fn played(text: &str) -> Played {
+    play(&Scenario::parse(text, &[]).unwrap(), &Options::default())
+}
+
+#[test]
+fn newcomers_on_cable_are_in_step_in_a_minute_though_short_rounds_keep_the_uplinks_busy() {
+    let Played { report, .. } = played(include_str!("../../../scenarios/uneven/short-rounds.toml"));
+    assert!(report.epoch_s.p50 < 10.0 && report.catch_up_s.min > 0.9 * links_allow_s(1, 300), "{report}");
+    assert!(report.passed() && report.catch_up_s.count == 3 && report.catch_up_s.max < 60.0, "{report}");
+}
+
+#[test]
+fn newcomers_behind_a_thin_founder_share_one_copy_of_a_small_state() {
+    let Played { report, .. } = played(&format!(
+        "seed = 1
+        duration_s = 300
+        run = {{ target_samples = 50, {} }}
+        class = [{{ name = 'founder', count = 1, samples_per_s = 3, up_mbit = 1, down_mbit = 500, latency_ms = 10 }},
+                 {{ name = 'home', count = 0, spare = 6, {FIBRE}, {HIDDEN} }}]
+        event = [{{ at_s = 40, do = 'join', count = 6 }}]",
+        MODEL.replace("520", "8").replace("1024", "512")
+    ));
+    let one_copy_s = 8.0 * 8.0 / 0.85;
+    assert!(report.catch_up_s.count == 6 && report.catch_up_s.max < 1.5 * one_copy_s, "{report}");
+}
+
+#[test]
+fn one_epochs_second_uploads_do_not_cause_the_next_ones() {
+    let Played { report, lines, .. } = played(&format!(
+        "seed = 1
+        duration_s = 400
+        run = {{ target_samples = 600, {} }}
+        class = [{{ name = 'fibre', count = 1, {FIBRE} }}, {{ name = 'cable', count = 3, {CABLE} }},
+                 {{ name = 'nat', count = 6, {CABLE}, {HIDDEN} }}]
+        event = [{{ at_s = 60, do = 'kill', class = 'fibre', count = 1 }}]",
+        MODEL.replace("520", "1600")
+    ));
+    let (mut offered, mut repeated_in) = (HashSet::new(), HashSet::new());
+    for line in &lines {
+        if let Entry::Offered(offer) = &line.entry
+            && !offered.insert((&line.peer, offer.epoch))
+        {
+            repeated_in.insert(offer.epoch);
+        }
+    }
+    assert!(report.passed() && (1..=2).contains(&repeated_in.len()), "{repeated_in:?}: {report}");
 }

@@ -97,6 +97,17 @@ impl World<'_> {
         self.signed(&signed.list()[..if self.invitation.charter.speaks_3003() { *ever_confirmed } else { 0 }])
     }
 
+    /// Goes on from the list that an order's head has `sealed`, if that is a rival of the confirmed one. The command too
+    /// names only what the head can still be given, or no peer could go on from it.
+    pub fn give_way_to(&mut self, sealed: &Amendments) {
+        let (named, count) = (self.amendments_to_name(), sealed.list().len());
+        if !named.includes(sealed) && !sealed.includes(&named) {
+            let amender = &mut self.organiser.amender;
+            (amender.signed, amender.confirmed, amender.ever_confirmed) = (sealed.clone(), count, count);
+            amender.has_rival = false;
+        }
+    }
+
     /// Called once a second. It reaches those who are cut off too. The rival is the longest list, so a history that has it shows.
     pub fn deliver_rival(&mut self) -> Result<(), Cause> {
         let confirmed = self.amendments_to_name();

@@ -130,6 +130,9 @@ impl World<'_> {
         let Some(body) = self.draw_up_order(intervention) else { return };
         let voters = body.voters.as_ref().expect("an order names voters");
         let entry = Entry::of_anchor(&body, &[], voters, |key| self.names[key].clone());
+        if let Some(head) = self.states().into_iter().find(|seal| seal.hash() == body.head.seal) {
+            self.give_way_to(&head.course().amendments().clone());
+        }
         let (signed, named) = (&self.organiser.signed, self.amendments_to_name());
         let order = Anchor::order_under(body, signed, &named, |digest| FakeSigner(ORGANISER).sign(digest));
         self.organiser.signed.insert(order.body.id.era);

@@ -281,6 +281,7 @@ impl Peer {
         for peer in self.cx.begin_tick() {
             self.on_lost(peer);
         }
+        self.uplink.advance(self.cx.now);
         // Mostly on its group's word, since a peer that is merely cut off from some looks much the same to itself.
         self.round.iter_mut().for_each(|round| round.has_collapsed |= self.uplink.has_collapsed(&self.cx));
         let evicted = self.round.as_ref().is_some_and(Round::is_evicted);
@@ -480,7 +481,7 @@ impl Peer {
 
     fn on_punched(&mut self, peer: PeerId) {
         self.cx.send(peer.into(), Message::Ping(Vec::new()));
-        if self.cx.one_state && !self.replica.is_ready() {
+        if !self.replica.is_ready() {
             self.punching.add_fellow(peer);
             self.exchange.suggest(&self.cx, peer.into());
         }
@@ -502,10 +503,21 @@ impl Peer {
 
     /// How long a contribution cut now would take to reach its owners.
     fn upload_time(&self, round: &Round, format: Option<Format>, is_late: bool) -> Duration {
-        let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format), is_late);
+        let bytes = self.cx.charter.upload_bytes(format) + self.training.bytes_set_aside()[0];
+        let sending = round.time_to_upload(&self.uplink, bytes, is_late);
+        self.with_margin(round, format, sending) + round.backlog(&self.cx, &self.uplink)
+    }
+
+    /// The same for its first contribution to the next epoch.
+    fn next_upload_time(&self, round: &Round, format: Option<Format>) -> Duration {
+        let bytes = self.cx.charter.upload_bytes(format) + self.training.bytes_set_aside()[1];
+        self.with_margin(round, format, round.next_time_to_upload(&self.uplink, bytes))
+    }
+
+    fn with_margin(&self, round: &Round, format: Option<Format>, sending: Duration) -> Duration {
         let margin = if format.is_some() { (sending / 2).clamp(CUT_MARGIN, FORECAST_DELAY) } else { CUT_MARGIN };
         let margin = if round.window_end().is_some() { margin.max(self.training.timings().2) } else { margin };
-        sending + round.backlog(&self.cx, &self.uplink) + margin
+        sending + margin
     }
 
     fn train(&mut self) {
@@ -518,7 +530,7 @@ impl Peer {
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
         let may_train = mark.epoch() <= epoch && round.may_close(&self.cx);
         let means = round.means(&self.uplink, &self.training, CUT_MARGIN);
-        let parts = round.parts(&self.training, means);
+        let parts = round.parts(&self.training, &self.uplink, means);
         let next_cut_in = self.training.open_times.seal_in(self.cx.now).zip(means).and_then(|(seal_in, means)| {
             let upload = means.upload(self.cx.charter.upload_bytes(parts[1].format)) + means.encoding.get();
             Some(round.next_close_in(self.cx.now, seal_in)?.saturating_sub(upload)).filter(|&cut_in| cut_in <= seal_in)
@@ -555,9 +567,9 @@ impl Peer {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
         let round = self.round.as_ref()?;
         let (info, means) = (self.info(), round.means(&self.uplink, &self.training, CUT_MARGIN));
-        let parts = round.parts(&self.training, means);
+        let parts = round.parts(&self.training, &self.uplink, means);
         let upload = self.upload_time(round, parts[0].format, self.is_topping_up(round));
-        let next_upload = self.upload_time(round, parts[1].format, false) - round.backlog(&self.cx, &self.uplink);
+        let next_upload = self.next_upload_time(round, parts[1].format);
         let ready = self.is_ready() || self.replica.is_ready() && self.leaders_unread();
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);
@@ -679,7 +691,12 @@ impl Peer {
     fn send_chunk_of(&mut self, class: SendClass) -> bool {
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
         match class {
-            SendClass::CatchUpTurn => exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true),
+            SendClass::CatchUpTurn => {
+                let mut push =
+                    |cx: &mut _, uplink: &mut _| self.round.as_mut().is_some_and(|it| it.push_chunk(cx, uplink));
+                exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true)
+                    || exchange.is_claim_due(cx, uplink) && (push(cx, uplink) || exchange.serve_claimed(cx, uplink))
+            }
             SendClass::StarvedLoan => self.lender.is_starved(cx) && self.lender.serve(cx, uplink),
             SendClass::StarvedOrder => {
                 let is_busy = self.round.as_ref().is_some_and(|it| it.is_doing(cx, exchange, Activity::Contributing));

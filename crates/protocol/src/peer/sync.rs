@@ -21,7 +21,6 @@ use crate::wire::note::{Note, Refusal};
 
 /// Those who ask for papers may take half of the uplink, and queue for this long. The rest are sent elsewhere.
 const PAPERS_QUEUE: Duration = ms(1000);
-const ASSUMED_UPLINK: BytesPerSecond = BytesPerSecond(1_000_000);
 /// Every newcomer asks the invitation's few peers first, and a large swarm has both more newcomers and larger seals.
 /// So papers of this size go to other groups' newcomers only at this rate, after a first few.
 const BULKY_BYTES: u64 = 256 << 10;
@@ -103,7 +102,7 @@ impl Peer {
 
     /// Counts seals that it hands out to one who asked.
     pub(super) fn occupy_desk(&mut self, bytes: u64) {
-        let time = self.uplink.speed().max(ASSUMED_UPLINK).time_for(2 * bytes);
+        let time = self.uplink.speed().max(BytesPerSecond::ASSUMED).time_for(2 * bytes);
         self.desk.free_at = self.desk.free_at.max(self.cx.now) + time;
     }
 

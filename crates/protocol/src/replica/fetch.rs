@@ -64,6 +64,7 @@ impl Replica {
         if self.refuse_unwitnessed(cx) {
             return true;
         }
+        exchange.is_behind = !self.is_ready();
         let (update_bytes, state_bytes) = (cx.charter.bytes(Stage::Update), cx.charter.state_bytes());
         let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
         let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
@@ -112,7 +113,7 @@ impl Replica {
         }
         needed.extend(target.map(|target| target.state_root()));
         if cx.one_state && !self.is_ready() {
-            self.narrow_download(cx, exchange);
+            self.split_download(cx, exchange);
         }
         // Only a peer that can be dialled is likely to be asked for what it has finished with. While an epoch
         // is `closing` its parts and its update need the memory, and whoever is still asking keeps the old one alive.

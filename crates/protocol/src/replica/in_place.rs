@@ -22,6 +22,8 @@ pub(super) struct Carry {
     to: Seal,
     /// If the state was the peer's own and not a download, the root of the chunks of the update.
     pub applied: Option<Hash>,
+    /// If it was a download, which of its chunks were here.
+    had: Vec<bool>,
     pub output: Option<Vec<Payload>>,
 }
 
@@ -53,7 +55,8 @@ impl Replica {
         let applied = Some(Manifest::of(&update).root());
         let [state, update] = [state, update].map(|chunks| chunks.iter().cloned().map(Some).collect());
         let job = cx.run(Work::Carry { state, update, number: to.closed, charter: to.charter(&cx.charter) });
-        (self.carry, self.spent, self.step) = (Some(Carry { job, to, applied, output: None }), Some(seal), None);
+        let carry = Carry { job, to, applied, had: Vec::new(), output: None };
+        (self.carry, self.spent, self.step) = (Some(carry), Some(seal), None);
     }
 
     /// Moves a download on by one seal, once it has what it needs of that seal's update.
@@ -63,28 +66,48 @@ impl Replica {
         let Some(root) = to.update_root() else { return self.target = Some(to.clone()) };
         let Some(update) = exchange.sufficient(root).map(<[_]>::to_vec) else { return };
         let state = exchange.withdraw(target.state_root());
-        if state.iter().any(Option::is_some) {
+        let had = Vec::from_iter(state.iter().map(Option::is_some));
+        if had.contains(&true) {
             let job = cx.run(Work::Carry { state, update, number: to.closed, charter: to.charter(&cx.charter) });
-            self.carry = Some(Carry { job, to: to.clone(), applied: None, output: None });
+            self.carry = Some(Carry { job, to: to.clone(), applied: None, had, output: None });
         }
         self.target = Some(to.clone());
     }
 
-    /// Once a download has been overtaken by a seal, it begins no more bands. Of the updates since, it needs only the
-    /// chunks for those that it has begun, unless replicas clip by the whole update's norm.
-    pub(super) fn narrow_download(&self, cx: &Context, exchange: &mut Exchange) {
-        let Some(target) = &self.target else { return };
-        let since = self.chain.after(target.hash()).unwrap_or_default();
-        let (state, updates) = (target.state_root(), since.iter().filter_map(|seal| seal.update_root()));
-        if updates.clone().next().is_none() {
+    /// Once a download has been overtaken by a seal, it begins no more bands of that state. Of the update it needs only
+    /// the chunks for those that it has begun, unless replicas clip by the whole update's norm. Where owners step, those
+    /// are so small that it goes on meanwhile with the other bands of the next state.
+    pub(super) fn split_download(&self, cx: &Context, exchange: &mut Exchange) {
+        let Some(mut from) = self.target.as_ref().filter(|_| !self.is_carrying()) else { return };
+        let since = self.chain.after(from.hash()).unwrap_or_default();
+        if self.carry.is_none() && since.iter().all(|seal| seal.update.is_none()) {
             return;
         }
-        let mut bands = cx.charter.model.bands();
-        bands.retain(|band| !band.state().any(|index| exchange.expects(state, index)));
-        exchange.skip(cx, state, bands.iter().flat_map(Band::state));
+        let (mut begun, mut others) = (Vec::new(), cx.charter.model.bands());
+        let go_on_with = |exchange: &mut Exchange, seal: &Seal, begun: &[Band]| {
+            if !cx.shards.is_empty() {
+                exchange.want_state(cx, seal, true);
+                exchange.skip(cx, seal.state_root(), begun.iter().flat_map(Band::state));
+            }
+        };
+        if let Some(carry) = &self.carry {
+            let had = |index: u32| carry.had.get(index as usize) == Some(&true);
+            begun.extend(others.extract_if(.., |band| band.state().any(had)));
+            go_on_with(exchange, from, &begun);
+        }
         let is_unclipped = |seal: &Seal| seal.charter(&cx.charter).clauses.clip_norm.is_none();
-        if since.iter().all(is_unclipped) || cx.charter.model.steps_at_owners() {
-            updates.for_each(|update| exchange.skip(cx, update, bands.iter().flat_map(Band::gradient)));
+        let needs_all = !since.iter().all(is_unclipped) && !cx.charter.model.steps_at_owners();
+        for (to, update) in since.iter().filter_map(|seal| Some((seal, seal.update_root()?))) {
+            let state = from.state_root();
+            begun.extend(others.extract_if(.., |band| band.state().any(|index| exchange.expects(state, index))));
+            exchange.skip(cx, state, others.iter().flat_map(Band::state));
+            if !needs_all {
+                exchange.skip(cx, update, others.iter().flat_map(Band::gradient));
+            }
+            if to.state != from.state {
+                go_on_with(exchange, to, &begun);
+            }
+            from = to;
         }
     }
 
@@ -123,7 +146,7 @@ mod tests {
     use std::sync::atomic::AtomicBool;
     use std::sync::atomic::Ordering::Relaxed;
 
-    use swarmstep_tensor::Format;
+    use swarmstep_tensor::{Format, Model};
 
     use super::*;
     use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
@@ -197,6 +220,27 @@ mod tests {
     #[test]
     fn a_download_that_a_seal_overtakes_needs_only_the_part_of_the_update_for_what_it_has() {
         assert_eq!(overtaken(None), ([false, true, true], false));
+    }
+
+    #[test]
+    fn it_goes_on_with_the_rest_of_the_next_state_before_and_during_its_step() {
+        let (mut cx, mut exchange, genesis) = (context(peer(0)), Exchange::default(), Seal::genesis(&CHARTER));
+        let (mut replica, seal) =
+            (Replica::new(genesis.clone(), Mark::new(Epoch(0))), sealed(closing(&genesis, 1, &chunks(5.0))));
+        let model = Model::for_owners([("bias".to_owned(), vec![2])], *CHARTER.model.schedule());
+        (cx.one_state, cx.shards) = (true, model.shards().into());
+        replica.fetch(&mut cx, &mut exchange, &[], true, false);
+        exchange.seed(&cx, genesis.state_root(), [(1, &chunks(0.0)[1])]);
+        replica.chain.extend(vec![seal.clone()], CHARTER.staleness).unwrap();
+        replica.fetch(&mut cx, &mut exchange, &[], true, false);
+        exchange.seed(&cx, seal.state_root(), [(0, &chunks(5.0)[0])]);
+        exchange.seed(&cx, seal.update_root().unwrap(), [(1, &chunks(1.0)[1])]);
+        replica.advance(&mut cx, &mut exchange, None);
+        for _ in 0..2 {
+            exchange.sweep(&mut cx, &Uplink::default(), |_| None);
+            replica.fetch(&mut cx, &mut exchange, &[], true, false);
+        }
+        assert!(replica.carry.is_some() && exchange.sufficient(seal.state_root()).is_some());
     }
 
     #[test]

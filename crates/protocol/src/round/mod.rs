@@ -266,6 +266,11 @@ impl Round {
         time(&self.timetable, self.past.dropouts.churn, uplink, bytes)
     }
 
+    /// See [`Timetable::next_time_for`].
+    pub fn next_time_to_upload(&self, uplink: &Uplink, bytes: u64) -> Duration {
+        self.timetable.next_time_for(self.past.dropouts.churn, uplink, bytes)
+    }
+
     /// What this peer can do, once it has measured its link. One that has nobody to send to needs no time for that.
     pub fn means(&self, uplink: &Uplink, training: &Training, margin: Duration) -> Option<Means> {
         let speed = if self.mates.is_empty() { BytesPerSecond(u32::MAX) } else { uplink.upload_speed() };
@@ -307,16 +312,29 @@ impl Round {
     }
 
     /// This peer's part in this epoch, and in the next as far as that is known.
-    pub fn parts(&self, training: &Training, means: Option<Means>) -> [Part; 2] {
+    pub fn parts(&self, training: &Training, uplink: &Uplink, means: Option<Means>) -> [Part; 2] {
         let Some(ladder) = &self.ladder else { return Default::default() };
-        let unplanned = || {
-            let window = self.timetable.unplanned_window(training.open_times.usual());
-            Part::unplanned(ladder, window, training.last_share(), means)
+        let part = |schedule: Option<Schedule>, kept_bytes| {
+            let Some(schedule) = schedule else {
+                let window = self.timetable.unplanned_window(training.open_times.usual());
+                return Part::unplanned(ladder, window, training.last_share(), means);
+            };
+            let part = Part::of(ladder, schedule, means);
+            // The plan knows neither of what it has set aside, nor of the newcomers whom it serves.
+            let left = means.map(|means| Means { speed: means.speed.min(uplink.speed_left()), ..means });
+            let Some(left) = left.filter(|left| left.speed.0 > 0 && !self.mates.is_empty()) else { return part };
+            let fit = |planned| ladder.no_finer_than(planned, |bytes| schedule.fits(&left, kept_bytes + bytes));
+            Part { format: part.format.map(fit), ..part }
         };
-        let [mut this, next] = [self.timetable.schedule, self.next_schedule()]
-            .map(|schedule| schedule.map_or_else(unplanned, |schedule| Part::of(ladder, schedule, means)));
-        if let Some(samples) = training.top_up().filter(|_| self.timetable.schedule.is_some()) {
-            this.format = this.format.map(|planned| ladder.for_top_up(planned, samples));
+        let [kept_bytes, next_kept_bytes] = training.bytes_set_aside();
+        let (mut this, mut next) =
+            (part(self.timetable.schedule, kept_bytes), part(self.next_schedule(), next_kept_bytes));
+        next.format_aside = next.format;
+        if self.timetable.schedule.is_some() {
+            next.format_aside = next.format.map(|planned| ladder.for_top_up(planned, training.samples_ahead()));
+            if let Some(samples) = training.top_up() {
+                this.format = this.format.map(|planned| ladder.for_top_up(planned, samples));
+            }
         }
         [this, next]
     }
@@ -440,6 +458,7 @@ impl Round {
             let (target, staleness) = (cx.charter.target, cx.charter.staleness.epochs());
             let planner = Planner { ladder, target, staleness, arithmetic: self.workload.last };
             leader.plan_next(cx, &self.plan, &planner, self.timetable.next);
+            leader.plan_again(cx, &planner).into_iter().for_each(|fresh| self.timetable.reconsider(cx.now, fresh));
         }
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);

@@ -65,7 +65,7 @@ impl Round {
     }
 
     /// Sends one of those chunks, if any is left.
-    pub(super) fn push_chunk(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
+    pub fn push_chunk(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
         if self.draft.is_some() && cx.now - self.push.stepped_at >= PUSH_TIME {
             return false;
         }

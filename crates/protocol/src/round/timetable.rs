@@ -43,6 +43,8 @@ pub(super) struct Timetable {
     entered_at: Time,
     /// When this peer entered the epoch's first round. A window that began again with each round might never end.
     pub opened_at: Time,
+    /// See [`reconsider`](Self::reconsider).
+    cut_short_at: Option<Time>,
     /// See [`typical_upload`].
     typical_upload: Duration,
     /// See [`MOST_SUMMING`].
@@ -57,6 +59,8 @@ pub(super) struct Timetable {
     /// The plan for this epoch, and for the next once that is made.
     pub schedule: Option<Schedule>,
     pub next: Option<Schedule>,
+    /// The head start that follows from the latter.
+    next_head_start: Option<Duration>,
 }
 
 impl Timetable {
@@ -71,10 +75,14 @@ impl Timetable {
         let spreading = hidden as f64 * charter.bytes(Stage::Update) as f64 / bytes_per_s.max(1.0);
         let has_room = summing <= typical_upload.mul_f64(MOST_SUMMING);
         let spreading = Duration::from_secs_f64(if bytes_per_s > 0.0 { spreading } else { 0.0 });
+        let most = |share| typical_upload.mul_f64(share);
         let head_start = match schedule {
+            // A lone group sends few sums. With no samples to spare, it needs peers that cut late to make up for an error.
+            Some(Schedule { arithmetic, epoch, turn: None, .. }) if plan.groups.len() == 1 => {
+                arithmetic.get().min(epoch.get().mul_f64(MOST_FOR_ARITHMETIC)).min(most(MOST_FOR_LINKS))
+            }
             Some(Schedule { arithmetic, .. }) => {
                 let links = if has_room { summing + spreading } else { Duration::ZERO };
-                let most = |share| typical_upload.mul_f64(share);
                 links.min(most(MOST_FOR_LINKS)).max(arithmetic.get().min(most(MOST_FOR_ARITHMETIC)))
             }
             None if !has_room => Duration::ZERO,
@@ -86,6 +94,7 @@ impl Timetable {
         Self {
             entered_at: now,
             opened_at: now,
+            cut_short_at: None,
             typical_upload,
             has_room,
             head_start: if head_start >= LEAST_HEAD_START { head_start } else { Duration::ZERO },
@@ -94,6 +103,13 @@ impl Timetable {
             spreading,
             schedule,
             next: None,
+            next_head_start: None,
+        }
+    }
+
+    pub fn on_next_schedule(&mut self, charter: &Charter, plan: &Plan, next: Schedule) {
+        if self.next.replace(next) != Some(next) {
+            self.next_head_start = Some(Self::new(self.entered_at, charter, plan, Some(next)).head_start);
         }
     }
 
@@ -107,7 +123,15 @@ impl Timetable {
 
     /// Until when the epoch takes uploads even if it has its target, if it was planned.
     pub fn window_end(&self) -> Option<Time> {
-        Some(self.opened_at + self.schedule?.window.get())
+        let planned = self.opened_at + self.schedule?.window.get();
+        Some(self.cut_short_at.map_or(planned, |at| at.min(planned)))
+    }
+
+    /// Gives the rest of the window up if two `fresh` epochs would fit in it, as they do when servers have joined homes.
+    pub fn reconsider(&mut self, now: Time, fresh: Schedule) {
+        if self.window_end().is_some_and(|at| at - now > 2 * fresh.epoch.get()) {
+            self.cut_short_at = Some(now + fresh.window.get());
+        }
     }
 
     /// How long an upload may take in an epoch that was not planned, if epochs have lately been `open` for so long.
@@ -131,6 +155,11 @@ impl Timetable {
     /// well under way when the sets are named.
     pub fn time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
         self.sending(churn, uplink, bytes).max(self.head_start(churn).mul_f64(QUICK_UPLOADS_LEAD))
+    }
+
+    /// The same in the next epoch. A forecast for that which went by this one's head start would have all cut too soon.
+    pub fn next_time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
+        Self { head_start: self.next_head_start.unwrap_or(self.head_start), ..*self }.time_for(churn, uplink, bytes)
     }
 
     /// For how long that takes the uplink.

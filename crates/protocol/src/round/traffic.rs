@@ -111,7 +111,7 @@ impl Round {
             }
             RoundMessage::Schedule(schedule) => {
                 if self.is_led_by(from) {
-                    self.timetable.next = Some(schedule);
+                    self.timetable.on_next_schedule(&cx.charter, plan, schedule);
                 }
             }
             RoundMessage::Fetching(lacking) => self.checkers.on_fetching(cx, plan.seat_of(from), lacking),

@@ -6,7 +6,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::Samples;
-use crate::types::progress::{Curve, Outlook, Pace};
+use crate::types::progress::{Curve, Outlook, Pace, overshoot};
 use crate::types::time::ms;
 
 fn arrivals(list: &[(u64, u64)]) -> Vec<(Duration, Samples)> {
@@ -14,12 +14,22 @@ fn arrivals(list: &[(u64, u64)]) -> Vec<(Duration, Samples)> {
 }
 
 fn forecast(first: &[(u64, u64)], extra: &[(u64, u64)]) -> Outlook {
-    Outlook::forecast(Samples(100), 10, arrivals(first), arrivals(extra))
+    Outlook::forecast(Samples(100), overshoot(10, false), arrivals(first), arrivals(extra))
 }
 
 fn due(within_ms: u64, top_up: bool) -> Outlook {
     // The forecasts here aim at 103 samples, of which first contributions bring 90.
     Outlook::Due { within: ms(within_ms).into(), top_up: top_up.then_some(Samples(13)) }
+}
+
+#[test]
+fn top_ups_are_asked_for_only_once_they_are_needed_and_then_until_they_have_come() {
+    let extra = arrivals(&[(1000, 6), (2000, 7), (3000, 50)]);
+    let timed = |within_ms, before| due(within_ms, true).just_in_time(before, ms(4000), extra.clone());
+    assert_eq!(timed(12_000, due(12_000, false)), due(12_000, false));
+    assert_eq!(timed(6500, due(7000, false)), due(2500, true));
+    assert_eq!(timed(3000, due(7000, false)), due(2000, true));
+    assert_eq!(timed(12_000, due(2000, true)), due(8000, true));
 }
 
 fn pace(samples: u64, batch: u32, [period, next_in, upload]: [Duration; 3]) -> Pace {
@@ -78,7 +88,7 @@ proptest! {
         let [times @ .., age, horizon] = times.map(|time| ms((time >> (time % 32)).into()));
         let curve = Curve::of(pace(samples, batch, times).arrivals(age, horizon).collect());
         prop_assert!(curve.is_well_formed());
-        let outlook = Outlook::forecast(Samples(target), 10, curve.steps().collect(), Vec::new());
+        let outlook = Outlook::forecast(Samples(target), overshoot(10, false), curve.steps().collect(), Vec::new());
         prop_assert!(outlook.within().is_none_or(|within| within <= horizon));
     }
 }

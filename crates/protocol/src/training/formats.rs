@@ -26,6 +26,8 @@ pub(crate) struct Part {
     pub sits_out: bool,
     /// How many samples the epoch has use for, if that is known.
     pub samples: Option<Samples>,
+    /// The format for what it has computed so far, if that must be set aside.
+    pub format_aside: Option<Format>,
 }
 
 impl Part {
@@ -35,7 +37,7 @@ impl Part {
         let Some(means) = means else { return coarsest };
         match schedule.format(ladder, &means) {
             Some(format) => {
-                Self { format: Some(format), sits_out: false, samples: Some(schedule.samples(ladder, &means, format)) }
+                Self { format: Some(format), samples: Some(schedule.samples(ladder, &means, format)), ..coarsest }
             }
             // One batch keeps its pace known, and its user's loop turning.
             None => Self { sits_out: true, samples: Some(Samples(1)), ..coarsest },

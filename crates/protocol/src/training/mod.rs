@@ -66,6 +66,9 @@ const CUT_AHEAD: Duration = ms(500);
 /// With so many contributions to the next epoch on the disk, a trainer works ahead no further. Each costs an upload.
 const MAX_KEPT_AHEAD: usize = 2;
 
+/// No more than one in so many of its samples for an epoch are dropped, to spare it that upload and the owners its sum.
+const LEAST_SET_ASIDE: u64 = 8;
+
 /// In a data set of so many epochs' samples, a guest's rows meet another's about once in five hundred times.
 const GUESTS_TARGETS: u64 = 1000;
 
@@ -104,12 +107,14 @@ pub(crate) struct Offer {
     pub digest: Hash,
     pub contribution: Contribution,
     pub chunks: Vec<Payload>,
+    bytes: u64,
     norm: Option<Norm>,
 }
 
 impl Offer {
     fn new(contribution: Contribution, chunks: &[Payload], norm: Option<Norm>) -> Self {
-        Self { id: contribution.id(), digest: contribution.digest(), contribution, chunks: chunks.to_vec(), norm }
+        let (id, digest, bytes) = (contribution.id(), contribution.digest(), chunks.iter().map(Payload::bytes).sum());
+        Self { id, digest, contribution, chunks: chunks.to_vec(), bytes, norm }
     }
 
     /// Whether its chunks have the formats and the lengths that the charter asks for.
@@ -172,6 +177,8 @@ pub(crate) struct Training {
     last_top_up: Samples,
     /// Its share of what that request said was lacking.
     part_of_top_up: Samples,
+    /// Whether it has cut a top-up for this epoch.
+    has_topped_up: bool,
     pub open_times: OpenTimes,
     /// When it last had a forecast, or turned to a new epoch.
     forecast_at: Time,
@@ -189,6 +196,8 @@ pub(crate) struct Training {
     cut_at: Time,
     /// How long the last cut took.
     encoding: Duration,
+    /// For how long it will begin no batch for this epoch, and whether it has all that the next has use for.
+    rest: (Duration, bool),
     /// The last epoch for which it cut before the seal.
     cut_ahead: Option<Epoch>,
     /// How long after the seal the last two states came, and when this epoch's seal did if its state is still to come.
@@ -226,6 +235,7 @@ impl Training {
             shares: Shares::default(),
             last_top_up: Samples(0),
             part_of_top_up: Samples(0),
+            has_topped_up: false,
             open_times: OpenTimes::default(),
             forecast_at: cx.now,
             accumulators: Vec::new(),
@@ -237,6 +247,7 @@ impl Training {
             own_norms: OwnNorms::default(),
             cut_at: cx.now,
             encoding: Duration::ZERO,
+            rest: Default::default(),
             cut_ahead: None,
             lags: Default::default(),
             lacks_state_since: None,
@@ -265,7 +276,7 @@ impl Training {
             u64::from(self.fingerprints.shares_a_batch(own.filter(|own| own.epoch == tip.epoch), counted));
         if self.epoch != tip.epoch.next() {
             self.shares.on_new_epoch();
-            self.part_of_top_up = Samples(0);
+            (self.part_of_top_up, self.has_topped_up) = (Samples(0), false);
             self.open_times.open(cx.now);
             self.lacks_state_since.get_or_insert(cx.now);
         }
@@ -342,9 +353,22 @@ impl Training {
         (!self.offers.is_empty()).then(|| self.part_of_top_up.max(batch))
     }
 
+    /// What it has computed for the next epoch, and not cut.
+    pub fn samples_ahead(&self) -> Samples {
+        self.accumulated(self.epoch.next())
+    }
+
+    /// The size of what it has set aside for this epoch and for the next, and will send with the rest.
+    pub fn bytes_set_aside(&self) -> [u64; 2] {
+        [self.epoch, self.epoch.next()].map(|epoch| {
+            let kept = self.ahead.iter().filter(|it| it.contribution.epoch == epoch && self.cut_ahead != Some(epoch));
+            kept.map(|offer| offer.bytes).sum()
+        })
+    }
+
     /// Whether it has samples for this epoch beyond those that it has cut or set aside.
     pub fn has_more_than_it_has_cut(&self) -> bool {
-        self.accumulated(self.epoch) > Samples(0) && self.cut_samples() + self.kept(self.epoch) > Samples(0)
+        self.accumulated(self.epoch) > Samples(0) && self.has_cut()
     }
 
     pub fn offers(&self) -> &[Offer] {
@@ -398,7 +422,7 @@ impl Training {
 
     /// Whether it has all that an epoch's schedule has use for, and the forecast does not ask for more.
     fn has_done_its_part(&self, task: &Task, epoch: Epoch) -> bool {
-        let has = |part: Part| part.samples.is_some_and(|samples| self.accumulated(epoch) >= samples);
+        let has = |part: Part| part.samples.is_some_and(|it| self.accumulated(epoch) + self.kept(epoch) >= it);
         if epoch != self.epoch {
             return has(task.parts[1]) || self.cut_ahead == Some(epoch);
         }
@@ -555,7 +579,7 @@ impl Training {
         let period = period.max(self.fruitless);
         let gathering = self.gathering.iter().filter(|(_, cut)| cut.epoch == self.epoch).map(|(_, cut)| cut.samples());
         let samples = self.accumulated(self.epoch) + gathering.sum() + self.kept(self.epoch);
-        let next_in = self.next_batch_in(cx, self.epoch)?;
+        let next_in = self.next_batch_in(cx, self.epoch)? + self.rest.0;
         let (samples, batch, period, next_in) = match self.least_samples(cx).0.saturating_sub(samples.0) {
             // Nothing comes until the accumulator has so many, so it is forecast as one batch.
             lacking @ 1.. => {
@@ -573,7 +597,7 @@ impl Training {
         let (batch, period) = self.rhythm.filter(|_| cx.charter.staleness == Staleness::One)?;
         let next = self.epoch.next();
         let (samples, next_in) = (self.accumulated(next) + self.kept(next), self.next_batch_in(cx, next)?);
-        let batch = if self.cut_ahead == Some(next) { 0 } else { batch };
+        let batch = if self.rest.1 || self.cut_ahead == Some(next) { 0 } else { batch };
         Some(Pace { samples, batch, period: period.into(), next_in: next_in.into(), upload: upload.into() })
     }
 
@@ -598,13 +622,10 @@ impl Training {
             self.unsealed.on_closing(self.epoch);
             self.cut_before_the_seal(cx, task);
         }
-        if task.may_offer && !self.is_gathering() {
-            for offer in Vec::from_iter(self.ahead.extract_if(.., |offer| offer.contribution.epoch == self.epoch)) {
-                // An amendment may have changed the codec meanwhile.
-                if offer.fits(&cx.charter) && self.offers.len() < MAX_CONTRIBUTIONS {
-                    self.offer(cx, offer);
-                }
-            }
+        // Whoever has offered anything gives more only as a top-up, for which it sets the next epoch's samples aside in
+        // turn. So in a planned epoch what was set aside waits for the rest.
+        if task.window.is_none() || self.has_cut() {
+            self.offer_what_is_kept(cx, task);
         }
         if let Outlook::Due { top_up: Some(lacking), .. } = task.outlook {
             let part = self.cut_samples().max(self.shares.dealt);
@@ -612,6 +633,9 @@ impl Training {
             self.part_of_top_up = Samples(lacking.0.saturating_mul(part.0) / cx.charter.target.0);
         }
         let has_cut = self.has_cut();
+        let turn_over = task.window.filter(|_| self.has_done_its_part(task, self.epoch) && !has_cut);
+        let top_up_in = self.next_top_up_in(cx, task);
+        self.rest = (turn_over.unwrap_or(top_up_in), self.has_done_its_part(task, self.epoch.next()));
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
@@ -619,7 +643,7 @@ impl Training {
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
-                let tops_up = top_up.is_some() && !self.is_ahead_of_the_forecast(cx);
+                let tops_up = top_up.is_some() && top_up_in.is_zero() && !self.is_ahead_of_the_forecast(cx);
                 (!has_cut || tops_up, in_reach, is_out_of_time || self.has_quota(cx, task, self.epoch))
             }
             Outlook::Closing | Outlook::Drafted => (false, false, false),
@@ -638,6 +662,10 @@ impl Training {
         {
             let (accumulator, contribution) = self.accumulators.remove(at);
             self.gathering = Some(self.gather(cx, accumulator, Contribution { format: task.format, ..contribution }));
+            self.has_topped_up = has_cut;
+        }
+        if due && accumulated == Samples(0) && self.running.as_ref().is_none_or(|batch| batch.epoch != self.epoch) {
+            self.offer_what_is_kept(cx, task);
         }
         // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has
         // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
@@ -647,6 +675,17 @@ impl Training {
         let awaits_forecast = task.outlook == Outlook::Unknown && cx.since(self.forecast_at) < FORECAST_PATIENCE;
         let wanted = wanted && !(awaits_forecast && self.in_the_way(cx).is_some());
         self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
+    }
+
+    fn offer_what_is_kept(&mut self, cx: &mut Context, task: &Task) {
+        if task.may_offer && !self.is_gathering() {
+            for offer in Vec::from_iter(self.ahead.extract_if(.., |offer| offer.contribution.epoch == self.epoch)) {
+                // An amendment may have changed the codec meanwhile.
+                if offer.fits(&cx.charter) && self.offers.len() < MAX_CONTRIBUTIONS {
+                    self.offer(cx, offer);
+                }
+            }
+        }
     }
 
     /// Cuts for the next epoch while this one closes, if that upload should begin before a later cut could be encoded.
@@ -667,6 +706,8 @@ impl Training {
     /// Computes for the next epoch, in which it will have a seat. A guest has no rows of its own, and draws others' at
     /// random. That is worth the risk only where a large model makes the wait long, and the rows are many.
     pub fn work_ahead_as_guest(&mut self, cx: &mut Context, task: &Task) {
+        // Its download says nothing of how late its states will come.
+        self.lacks_state_since = None;
         if cx.one_state && cx.charter.rows.is_none_or(|rows| rows / GUESTS_TARGETS >= cx.charter.target.0) {
             self.hand_out(cx, task, false, false);
         }
@@ -680,6 +721,19 @@ impl Training {
             cx.wake_by(known_at);
         }
         has_target && (self.gathering.is_some() || cx.now < known_at)
+    }
+
+    /// How long a request for a top-up may still be the one that it has answered. The others' answers take a moment too.
+    fn next_top_up_in(&self, cx: &mut Context, task: &Task) -> Duration {
+        if task.window.is_none() || !self.has_topped_up {
+            return Duration::ZERO;
+        }
+        let answered_at = if self.gathering.is_some() { cx.now } else { self.offered_at };
+        let at = answered_at + (2 * self.encoding).min(SILENCE);
+        if cx.now < at {
+            cx.wake_by(at);
+        }
+        at - cx.now
     }
 
     /// Whether to cut early, since the epoch is overdue and this peer's norm may be what keeps a quicker trainer out.
@@ -718,12 +772,14 @@ impl Training {
             _ => return,
         };
         if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) && !self.has_done_its_part(task, epoch) {
-            if let Some(at) = self.in_the_way(cx).filter(|_| epoch == self.epoch) {
+            let least = task.parts[1].samples.map_or(0, |part| part.0 / LEAST_SET_ASIDE);
+            if let Some(at) = self.in_the_way(cx).filter(|_| epoch == self.epoch && self.samples_ahead().0 > least) {
                 if self.is_gathering() {
                     return;
                 }
                 let (accumulator, sum) = self.accumulators.remove(at);
-                self.aside = Some(self.gather(cx, accumulator, Contribution { format: task.parts[1].format, ..sum }));
+                let format = task.parts[1].format_aside;
+                self.aside = Some(self.gather(cx, accumulator, Contribution { format, ..sum }));
             }
             self.running = Some(Batch { epoch, state: root, began: cx.now });
             cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });

@@ -55,6 +55,11 @@ impl Arrears {
         self.spell = Some((since, cx.now));
         cx.since(since) > SCHEDULE
     }
+
+    /// How long ago the last spell began.
+    pub fn age(&self, cx: &Context) -> Duration {
+        self.spell.map_or(Duration::ZERO, |(since, _)| cx.now - since)
+    }
 }
 
 /// The asker's side, for one state or update.

@@ -4,6 +4,7 @@ mod blob;
 mod busy_owner;
 mod capacity;
 mod catch_up_quota;
+mod catch_up_share;
 mod download;
 mod exchange;
 mod intake;

@@ -10,6 +10,7 @@ use swarmstep_tensor::Stage;
 
 use super::busy_owner::BusyOwner;
 use super::capacity::CapacityMeter;
+use super::catch_up_share::CatchUpShare;
 use super::parallelism::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
@@ -85,6 +86,7 @@ pub(crate) struct Uplink {
     busy_owner: BusyOwner,
     pub capacity: CapacityMeter,
     breadth: Breadth,
+    catch_up: CatchUpShare,
     quickest: Option<Duration>,
     /// When this busy spell began, and what it has sent.
     spell: (Time, u64),
@@ -120,6 +122,11 @@ impl Uplink {
         let is_impaired = cx.stutter.is_on() || self.is_choked(cx, |flight| flight.telling);
         let speed = BytesPerSecond(self.advertised().0 / if is_impaired { CHOKED } else { 1 });
         if cx.stutter.is_on() { speed } else { speed.max(self.busy_owner.floor(cx.now)) }
+    }
+
+    /// To be called on every tick.
+    pub fn advance(&mut self, now: Time) {
+        self.catch_up.advance(now, self.speed());
     }
 
     /// Notes a part that another peer has sent to this one.
@@ -213,10 +220,21 @@ impl Uplink {
         BytesPerSecond((f64::from(self.uploads.speed(self.speed()).0) / 1.05) as u32)
     }
 
+    /// The same, less what peers that are catching up take of it just now.
+    pub fn speed_left(&self) -> BytesPerSecond {
+        let speed = self.upload_speed();
+        BytesPerSecond((f64::from(speed.0) * self.catch_up.left).ceil() as u32)
+    }
+
+    /// Whether peers that are catching up with a large state have had less than the thousandths that they have `claimed`.
+    pub fn owes_catch_up(&mut self, claimed: u32) -> bool {
+        self.catch_up.is_owed(claimed)
+    }
+
     /// How long `bytes` will take to be acknowledged.
     pub fn time_for(&self, bytes: u64) -> Duration {
         match self.quickest {
-            Some(quickest) => self.upload_speed().time_for(bytes) + quickest.min(ms(300)),
+            Some(quickest) => self.speed_left().time_for(bytes) + quickest.min(ms(300)),
             None => Duration::ZERO,
         }
     }
@@ -334,6 +352,7 @@ impl Uplink {
                 self.spell = (cx.now, 0);
             }
             self.spell.1 += bytes;
+            self.catch_up.sent(bytes, matches!(label, Label::Piece { catching_up: true, .. }));
             let takes = if self.speed().0 > 0 { self.speed().time_for(bytes) } else { Duration::ZERO };
             // What is sent with a full window goes at the link's whole speed.
             self.drained_at =

@@ -57,6 +57,8 @@ pub struct BytesPerSecond(pub u32);
 impl BytesPerSecond {
     /// Stands for the speed of a peer that is to sum or serve only if no other can.
     pub(crate) const LAST_RESORT: Self = Self(1);
+    /// For an uplink that has not been measured.
+    pub(crate) const ASSUMED: Self = Self(1_000_000);
 
     /// How long `bytes` take at this speed.
     pub fn time_for(self, bytes: u64) -> Duration {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ids::Samples;
 use super::time::{Millis, Time, ms};
+use super::timing::HEARTBEAT;
 
 /// How far ahead groups forecast until they are told otherwise.
 pub(crate) const FIRST_HORIZON: Duration = ms(30_000);
@@ -22,6 +23,8 @@ const MAX_BATCHES: u32 = 128;
 /// those who cut last are the quickest to upload, and make up for whatever was lost before.
 const OVERSHOOT_SHARES: f64 = 1.0;
 const MAX_OVERSHOOT: f64 = 0.03;
+/// In a planned epoch a top-up is small, and the forecast errs late by half a heartbeat anyway.
+const MAX_PLANNED_OVERSHOOT: f64 = 0.01;
 /// The overshoot is given up if it takes this much longer.
 const OVERSHOOT_PATIENCE: Duration = ms(3000);
 /// Top-ups are asked for only if they save a quarter of the time, and this much besides.
@@ -130,11 +133,11 @@ impl Outlook {
     /// The forecast from the arrivals of first contributions, and of the top-ups that could be asked for.
     pub fn forecast(
         target: Samples,
-        heads: usize,
+        overshoot: f64,
         mut first: Vec<(Duration, Samples)>,
         extra: Vec<(Duration, Samples)>,
     ) -> Self {
-        let goal = target + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
+        let goal = target + Samples((target.0 as f64 * overshoot) as u64);
         let plain = due(&mut first, target, goal);
         let topped_up = if extra.is_empty() { None } else { due(&mut [&first[..], &extra].concat(), target, goal) };
         match (plain, topped_up) {
@@ -144,6 +147,20 @@ impl Outlook {
             }
             (Some(plain), _) => Self::Due { within: plain.into(), top_up: None },
             (None, _) => Self::Unknown,
+        }
+    }
+
+    /// Puts a request for top-ups off until they are needed, if other uploads take longer than they do. Asked for at once,
+    /// they would come from everybody, and far too large, at the next epoch's cost. Their sums need a `head_start`.
+    pub(crate) fn just_in_time(self, before: Self, head_start: Duration, mut extra: Vec<(Duration, Samples)>) -> Self {
+        let Self::Due { within, top_up: Some(lacking) } = self else { return self };
+        let (needs, due_in) = (due(&mut extra, lacking, lacking), within.get().saturating_sub(head_start));
+        match needs {
+            Some(needs) if needs + HEARTBEAT < due_in && !matches!(before, Self::Due { top_up: Some(_), .. }) => {
+                Self::Due { within, top_up: None }
+            }
+            Some(needs) => Self::Due { within: needs.clamp(due_in, within.get()).into(), top_up: Some(lacking) },
+            None => self,
         }
     }
 
@@ -191,6 +208,11 @@ impl Dated {
     pub fn at(self, now: Time) -> Outlook {
         self.1.aged(now - self.0)
     }
+}
+
+/// The part of the target by which a swarm of so many `heads` aims over it.
+pub(crate) fn overshoot(heads: usize, is_planned: bool) -> f64 {
+    (OVERSHOOT_SHARES / heads as f64).min(if is_planned { MAX_PLANNED_OVERSHOOT } else { MAX_OVERSHOOT })
 }
 
 /// When `goal` is reached, or `target` if that is much sooner.

@@ -26,6 +26,9 @@ const FEW_SAMPLES: f64 = 0.5;
 const SURPLUS: f64 = 1.08;
 /// A peer with a coarse format then computes for no less than this part of the time of one with the finest.
 const LEAST_TURN: f64 = 0.6;
+/// Uploads and the tail are planned to leave this part of an epoch free. A window that is a moment too long lengthens the
+/// epoch, and makes peers cut before the seal, by a forecast that must err on the safe side.
+const SLACK: f64 = 0.05;
 /// Each window that is tried is so many times the last.
 const WINDOW_STEP: f64 = 1.03;
 /// A larger swarm is planned from an even sample of this many.
@@ -130,8 +133,13 @@ impl Ladder {
     /// The format for a top-up of so many samples. Everybody waits for it, so it has no more bytes than its part of them.
     pub fn for_top_up(&self, planned: Format, samples: Samples) -> Format {
         let most_bytes = self.usual_bytes * samples.0 as f64 / self.mean_samples;
+        self.no_finer_than(planned, |bytes| bytes as f64 <= most_bytes)
+    }
+
+    /// The planned format, or the finest after it whose size `fits`, or else the coarsest.
+    pub fn no_finer_than(&self, planned: Format, fits: impl Fn(u64) -> bool) -> Format {
         let mut rungs = self.rungs.iter().skip_while(|(format, _)| *format != planned);
-        rungs.find(|&&(_, bytes)| bytes as f64 <= most_bytes).unwrap_or(&self.coarsest()).0
+        rungs.find(|&&(_, bytes)| fits(bytes)).unwrap_or(&self.coarsest()).0
     }
 
     /// The part of [`Schedule::turn`] that falls to a peer with this format.
@@ -216,7 +224,9 @@ impl Planner<'_> {
             .then(|| least_from(0.001, |turn_s| samples(epoch_s, turn_s) >= SURPLUS * target))
             .flatten();
         let effective = |it: &Upload| it.rate * it.worth * computing_s(it, epoch_s, turn_s.unwrap_or(f64::MAX));
-        let learning = uploads.iter().map(effective).sum::<f64>().powf(LEARNING_EXPONENT) / epoch_s;
+        let counted = target / samples(epoch_s, turn_s.unwrap_or(f64::MAX));
+        let learning = (counted * uploads.iter().map(effective).sum::<f64>()).powf(LEARNING_EXPONENT)
+            / epoch_s.max((window_s + tail_s) / (1.0 - SLACK));
         let millis = |seconds: f64| Duration::try_from_secs_f64(seconds + 0.001).unwrap_or(Duration::MAX).into();
         let [window, epoch, computing, tail] = [window_s, epoch_s, about_s, tail_s].map(millis);
         let (turn, arithmetic) = (turn_s.map(millis), self.arithmetic.into());
@@ -238,13 +248,19 @@ fn least_from(seconds: f64, is_enough: impl Fn(f64) -> bool) -> Option<f64> {
 }
 
 impl Schedule {
-    /// The format that a peer should send, or `None` if its link carries none within the window.
+    /// The format that a peer should send, or `None` if its link carries none in time.
     pub(crate) fn format(&self, ladder: &Ladder, means: &Means) -> Option<Format> {
         let samples = f64::from(means.rate) * self.computing.get().as_secs_f64();
+        let chosen = ladder.choose(Some(samples), |bytes| self.fits(means, bytes) && means.affords(ladder, bytes));
+        // An epoch that waits for samples takes uploads for longer than its window.
+        let has_time = |&(_, bytes): &(Format, u64)| means.window(bytes) + self.tail.get() <= self.epoch.get();
+        chosen.or(Some(ladder.coarsest()).filter(has_time)).map(|(format, _)| format)
+    }
+
+    /// Whether a peer can send so much within the window.
+    pub(crate) fn fits(&self, means: &Means, bytes: u64) -> bool {
         // Its link was measured again since it said what it could do.
-        let window = self.window.get().mul_f64(WINDOW_STEP);
-        let fits = |bytes| means.window(bytes) <= window && means.affords(ladder, bytes);
-        ladder.choose(Some(samples), fits).map(|(format, _)| format)
+        means.window(bytes) <= self.window.get().mul_f64(WINDOW_STEP)
     }
 
     /// How many samples the epoch has use for from a peer with this format. After a long epoch it could have far more.

@@ -8,6 +8,8 @@ use super::time::ms;
 pub(crate) const HEARTBEAT: Duration = ms(1000);
 /// A peer from which not one byte has come for this long is taken for gone.
 pub(crate) const SILENCE: Duration = ms(3000);
+/// The time that promise 4 gives a peer to catch up.
+pub(crate) const CATCH_UP_TIME: Duration = ms(60_000);
 /// Bytes alone excuse a missing word for this long, and for as long as it may be stuck behind chunks.
 pub(crate) const PATIENCE: Duration = ms(10_000);
 /// How long an anchor's ballot lasts while a vote for it is being written.

@@ -46,12 +46,12 @@ impl Forecast {
         &mut self,
         cx: &Context,
         aim: Samples,
-        heads: usize,
+        overshoot: f64,
         curves: impl Iterator<Item = (Time, &'a Curve)>,
     ) {
         if cx.now - self.next_made_at >= HEARTBEAT / 4 {
             let arrivals = curves.flat_map(|(at, curve)| curve.centred(cx.now - at)).collect();
-            self.next = Dated::new(cx.now, Outlook::forecast(aim, heads, arrivals, Vec::new()));
+            self.next = Dated::new(cx.now, Outlook::forecast(aim, overshoot, arrivals, Vec::new()));
             self.next_made_at = cx.now;
         }
     }
@@ -62,20 +62,24 @@ impl Forecast {
         &mut self,
         cx: &Context,
         aim: Samples,
-        heads: usize,
-        earliest: Duration,
+        overshoot: f64,
+        window: Option<(Time, Duration)>,
         groups: impl Iterator<Item = &'a GroupTally>,
     ) {
         let (mut first, mut extra) = (Vec::new(), Vec::new());
+        let earliest = window.map_or(Duration::ZERO, |(ends_at, _)| ends_at - cx.now);
         // Curves are not aged: what a peer has yet to offer comes no nearer by waiting.
         for group in groups {
             first.extend(group.first.steps().map(|(at, samples)| (at.max(earliest), samples)));
-            extra.extend(group.extra.steps().map(|(at, samples)| (at.max(earliest), samples)));
+            extra.extend(group.extra.steps());
         }
-        let ample = (aim > cx.charter.target).then(|| Outlook::forecast(aim, heads, first.clone(), extra.clone()));
+        let late = Vec::from_iter(extra.iter().map(|&(at, samples)| (at.max(earliest), samples)));
+        let ample = (aim > cx.charter.target).then(|| Outlook::forecast(aim, overshoot, first.clone(), late.clone()));
         let ample = ample.filter(|&outlook| outlook != Outlook::Unknown);
-        self.set(cx.now, ample.unwrap_or_else(|| Outlook::forecast(cx.charter.target, heads, first, extra)));
-        self.horizon = match self.outlook.within() {
+        let outlook = ample.unwrap_or_else(|| Outlook::forecast(cx.charter.target, overshoot, first, late));
+        let timed = window.map(|(_, head_start)| outlook.just_in_time(self.outlook, head_start, extra));
+        self.set(cx.now, timed.unwrap_or(outlook));
+        self.horizon = match outlook.within() {
             Some(within) => within + within / 2 + ms(6000),
             None if cx.now - self.horizon_set_at >= HEARTBEAT => MAX_HORIZON.min(self.horizon * 3),
             None => return,

@@ -55,7 +55,7 @@ use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::types::norms::MedianNorm;
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
-use crate::types::progress::Outlook;
+use crate::types::progress::{Outlook, overshoot};
 use crate::types::receipt::Terms;
 use crate::types::roster::{MAX_ROSTER, PeerInfo};
 use crate::types::schedule::{Means, Planner, Schedule};
@@ -88,6 +88,7 @@ pub(crate) struct RoundLeader {
     /// When the window of this epoch's schedule ends, and for how long uploads go on once the sums are asked for.
     pub window: Option<(Time, Duration)>,
     next_schedule: Option<Schedule>,
+    has_planned_again: bool,
     dropouts: Dropouts,
     deadline: Deadline,
     /// See [`Past::long_rounds`].
@@ -142,6 +143,7 @@ impl RoundLeader {
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
             window: None,
             next_schedule: None,
+            has_planned_again: false,
             dropouts: past.dropouts,
             long_rounds: past.long_rounds,
             last_median_norm: past.median_norm,
@@ -196,6 +198,14 @@ impl RoundLeader {
                 cx.note(Note::Planned { epoch: self.parent.epoch.next().next(), schedule });
             }
         }
+    }
+
+    /// Plans this epoch anew, once, when all have said what they can do. The last leader knew nothing of those whom its
+    /// seal has seated.
+    pub fn plan_again(&mut self, cx: &Context, planner: &Planner) -> Option<Schedule> {
+        let is_due = self.window.is_some() && self.stage().is_none() && self.age(cx) > 2 * SILENCE;
+        (is_due && !std::mem::replace(&mut self.has_planned_again, true))
+            .then(|| planner.plan(&self.entries.means()))?
     }
 
     /// Those who may own chunks at the second level.
@@ -286,19 +296,19 @@ impl RoundLeader {
                 *bequest = Some(draft.clone());
             }
         }
+        let overshoot = overshoot(plan.roster.0.len(), self.window.is_some());
         if self.draft().is_some() {
             self.forecast.set(cx.now, Outlook::Drafted);
         } else if self.is_proposing() || self.ask_for_sums(cx) {
             self.forecast.set(cx.now, Outlook::Closing);
         } else {
-            let earliest = self.window.map_or(Duration::ZERO, |(ends_at, _)| ends_at - cx.now);
-            self.forecast.update(cx, self.aim(cx), plan.roster.0.len(), earliest, self.entries.groups());
+            self.forecast.update(cx, self.aim(cx), overshoot, self.window, self.entries.groups());
             self.stragglers.on_open(cx.now);
         }
         // In a short window all cut at once, and nobody is left to make up for an error.
         let error = self.next_schedule.map_or(0.0, |it| FORECAST_ERROR.div_duration_f64(it.epoch.get()).min(0.1));
         let next_aim = Samples((cx.charter.target.0 as f64 * (1.0 + error)) as u64);
-        self.forecast.look_ahead(cx, next_aim, plan.roster.0.len(), self.entries.next_curves());
+        self.forecast.look_ahead(cx, next_aim, overshoot, self.entries.next_curves());
         if let Some(within) = self.outlook().within().filter(|_| self.offered() >= cx.charter.target) {
             self.deadline.start(cx.now, within);
         }

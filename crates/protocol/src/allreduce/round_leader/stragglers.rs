@@ -13,15 +13,13 @@ use crate::types::ids::{PeerId, Seat};
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
-use crate::types::timing::{HEARTBEAT, SILENCE};
+use crate::types::timing::{CATCH_UP_TIME, HEARTBEAT, SILENCE};
 use crate::wire::message::{Lag, Lagging};
 use crate::wire::reason::Hold;
 
 /// A view change's round deals its roles before uplinks are measured, so its update spreads slowly. And the next epoch comes
 /// soon, since peers have computed ahead all the while.
 const GRACE_AFTER_VIEW_CHANGE: Duration = ms(9000);
-/// The time that promise 4 gives a peer to catch up.
-const CATCH_UP_TIME: Duration = ms(60_000);
 
 /// All that decides whether a seal is held back.
 #[derive(Clone, Copy, Default)]

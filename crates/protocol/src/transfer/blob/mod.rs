@@ -186,7 +186,7 @@ impl Blob {
 
     /// Whether all is here that is not skipped.
     pub fn is_sufficient(&self) -> bool {
-        self.count + self.skipped.count() == self.chunks.len()
+        self.lacking() == 0
     }
 
     /// Whether a chunk is here or on order.
@@ -223,6 +223,11 @@ impl Blob {
     /// How many chunks are here, and how many there are.
     pub fn progress(&self) -> (usize, usize) {
         (self.count, self.chunks.len())
+    }
+
+    /// How many are neither here nor skipped.
+    pub fn lacking(&self) -> usize {
+        self.chunks.len() - self.count - self.skipped.count()
     }
 
     pub fn neighbour_count(&self) -> usize {

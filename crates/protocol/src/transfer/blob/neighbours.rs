@@ -10,6 +10,7 @@ use crate::types::bitmap::Bitmap;
 use crate::types::ids::{BytesPerSecond, Contact, PeerId};
 use crate::types::payload::Payload;
 use crate::types::time::{Time, ms};
+use crate::types::timing::SILENCE;
 use crate::wire::action::Action;
 use crate::wire::message::{Have, Message};
 
@@ -241,8 +242,8 @@ impl Blob {
         for (to, wants_hints) in due {
             let fellows = self.neighbours.values().filter(|other| other.catching_up).map(|other| other.contact);
             let fellows = fellows.filter(|other| other.id != to.id);
-            // Those who cannot be dialled need a punched hole to pass a large state on.
-            if wants_hints && cx.one_state && cx.me.address.is_some() && to.address.is_none() {
+            // Those who cannot be dialled need a punched hole to pass a state on.
+            if wants_hints && is_slow_to_give(cx, uplink) && cx.me.address.is_some() && to.address.is_none() {
                 let hidden = fellows.clone().filter(|other| other.address.is_none());
                 for other in hidden.sample(&mut cx.rng, HINTS) {
                     cx.act(Action::Introduce(to.id, other.id));
@@ -257,4 +258,11 @@ impl Blob {
             );
         }
     }
+}
+
+/// Whether a donor with this uplink needs so long for a state that those who fetch it should share their copies. One that
+/// has been alone has not measured its link.
+fn is_slow_to_give(cx: &Context, uplink: BytesPerSecond) -> bool {
+    let uplink = if uplink.0 > 0 { uplink } else { BytesPerSecond::ASSUMED };
+    cx.one_state || uplink.time_for(cx.charter.state_bytes()) > SILENCE
 }

@@ -7,7 +7,7 @@ use swarmstep_tensor::{Hash, Stage};
 use super::Exchange;
 use crate::runtime::context::Context;
 use crate::transfer::blob::Blob;
-use crate::transfer::{Claim, Uplink};
+use crate::transfer::{Claim, Uplink, catch_up_share};
 use crate::types::ids::{Contact, PeerId};
 use crate::types::payload::Payload;
 use crate::types::time::ms;
@@ -104,7 +104,11 @@ impl Exchange {
         let mut room = (least + self.intake.arrivals_in(cx.now, order_time)).saturating_sub(on_order);
         self.headway = self.blobs.values().filter_map(Blob::headway).max().unwrap_or(self.headway);
         // Owners' steps are too small to hold a download up, and those who are served evenly have the most to pass on.
-        let worth = if cx.shards.is_empty() { self.headway } else { 0 };
+        let worth = match (cx.shards.is_empty(), cx.one_state && self.is_behind) {
+            (true, _) => self.headway,
+            (false, true) => catch_up_share::claim(self.arrears.age(cx), self.missing_of_state(cx)),
+            (false, false) => 0,
+        };
         let straggling = Claim { worth, is_lagging: self.claim.is_lagging, ..Claim::default() };
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
@@ -118,6 +122,13 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// How much of a state it has yet to fetch, from 0 to 1. One that only replays is taken to lack all.
+    fn missing_of_state(&self, cx: &Context) -> f64 {
+        let states = self.missing().filter(|(_, blob)| blob.is_state);
+        let missing = states.map(|(_, blob)| blob.lacking()).reduce(|sum, lacking| sum + lacking);
+        missing.map_or(1.0, |chunks| chunks as f64 / f64::from(cx.charter.model.state_chunks()))
     }
 
     pub fn on_have(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, have: Have) {

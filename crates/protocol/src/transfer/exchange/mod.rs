@@ -54,6 +54,8 @@ pub(crate) struct Exchange {
     quota: CatchUpQuota,
     arrears: Arrears,
     served_state_at: Option<Time>,
+    /// Whether this peer is more than an epoch behind. If not, a state that it fetches is only a copy of a checkpoint.
+    pub is_behind: bool,
     /// What waits for the updates that this peer fetches.
     pub claim: Claim,
     /// How long the last update would have taken at the pace of its second half, when nobody else was in the way.
@@ -226,10 +228,10 @@ impl Exchange {
         let wanted = self.missing();
         let idle = wanted.clone().all(|(_, blob)| blob.on_order() == 0);
         wanted.fold(Download::default(), |sum, (_, blob)| {
-            let (verified, chunks) = blob.progress();
+            let (verified, _) = blob.progress();
             Download {
                 verified_chunks: sum.verified_chunks + verified as u64,
-                chunks: sum.chunks + chunks as u64,
+                chunks: sum.chunks + (verified + blob.lacking()) as u64,
                 declined: sum.declined || idle && blob.declined_at.is_some_and(|at| now - at < ms(1000)),
             }
         })

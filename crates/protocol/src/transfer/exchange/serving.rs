@@ -21,8 +21,8 @@ const MAX_DECIDERS_ORDERS: usize = 128;
 const MAX_ORDERS_PER_ASKER: usize = 256;
 /// While a round needs the whole uplink, peers that are catching up get one chunk in so many.
 const CATCH_UP_TURN: u64 = 8;
-/// With a large state they get this many bytes for each that goes to the round's trainers, as a fraction. A download
-/// that drags on needs more updates, so to serve it slowly costs more in all. The seal waits for the trainers.
+/// With a large state and large updates they get this many bytes for each that goes to the round's trainers, as a
+/// fraction. A download that drags on needs more updates, so to serve it slowly costs more in all. The seal waits for the trainers.
 const CATCH_UP_WEIGHT: (i64, i64) = (7, 3);
 /// Neither side saves up more than this while the other asks for nothing.
 const MAX_OWED_BYTES: i64 = 6 << 20;
@@ -68,16 +68,22 @@ impl Exchange {
         }
         let can_wait = request.catching_up && request.urgency > Urgency::Lagging;
         let blocks_download = can_wait && cx.one_state && steps_go_first(cx) && !blob.is_state && !blob.is_from_disk;
+        // With a large state, those who catch up get their share only if their queue does not run dry. They may keep the
+        // window full, so the steps that go ahead of them need room too.
+        let is_favoured = cx.one_state && (can_wait || steps_go_first(cx) && !self.queues[1].is_empty());
         let queue = &mut self.queues[usize::from(can_wait)];
-        // With a large state, those who catch up get their share only if their queue does not run dry.
-        let is_favoured = cx.one_state && can_wait;
         let is_starved = request.insists && !request.catching_up;
         let spare = if uplink.has_room(cx) || is_favoured || busy && is_starved {
             3
         } else {
             usize::from(!busy || request.catching_up)
         };
-        let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
+        let queued = if busy && !(is_favoured && steps_go_first(cx)) {
+            0
+        } else {
+            uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes
+        };
+        let room = spare + queued as usize;
         request.chunks.truncate(256);
         let Request { root, urgency, worth, catching_up, .. } = request;
         let room = if blocks_download { room * blob.bundle(cx) } else { room };
@@ -134,18 +140,15 @@ impl Exchange {
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
     ///
     /// A large state's chunk has the bytes of many coded ones, so its turns would take most of the uplink. They are counted
-    /// in bytes while deciders wait, and at all times by a peer that is no seeder: it has little to give, and its own upload is long.
-    /// The small steps that hold a download up get every other turn.
+    /// in bytes while deciders wait, and at all times by a peer that is no seeder: it has little to give, and its own upload
+    /// is long. So they are where owners step, since [`serve_claimed`](Self::serve_claimed) gives more.
     pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
         self.turn += 1;
-        if self.turn % 2 == 1 && self.queues[1].iter().any(|order| order.blocks_download) {
-            return true;
-        }
         if !self.turn.is_multiple_of(CATCH_UP_TURN) {
             return false;
         }
-        let goes_first = |order: &Order| order.urgency == Urgency::Deciding || steps_go_first(cx);
-        let holds_up_round = self.claim.urgency > Urgency::Seeding || self.queues[0].iter().any(goes_first);
+        let deciders_wait = self.queues[0].iter().any(|order| order.urgency == Urgency::Deciding);
+        let holds_up_round = steps_go_first(cx) || self.claim.urgency > Urgency::Seeding || deciders_wait;
         let parts = cx.charter.full_chunk_bytes(Format::F32) / cx.charter.chunk_bytes(Stage::Contribution);
         !(cx.one_state && holds_up_round) || self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
     }
@@ -154,6 +157,19 @@ impl Exchange {
     pub fn owes_catch_up(&self, cx: &Context) -> bool {
         let can_wait = |order: &Order| order.urgency > Urgency::Seeding && !steps_go_first(cx);
         cx.one_state && self.owed_bytes >= 0 && self.queues[0].iter().all(can_wait)
+    }
+
+    /// Whether those who catch up with a large state have had less of the uplink than they claim, in a run whose owners step.
+    pub fn is_claim_due(&self, cx: &Context, uplink: &mut Uplink) -> bool {
+        let orders = self.queues[1].iter().filter(|_| cx.one_state && steps_go_first(cx));
+        // Anybody can be a stranger, and claim to be behind for good.
+        let claims = orders.map(|order| if cx.trusts(order.from) { order.worth } else { 0 });
+        claims.max().is_some_and(|claimed| uplink.owes_catch_up(claimed))
+    }
+
+    /// Sends one chunk of that. Members' steps go first, or each donor would have the next state later.
+    pub fn serve_claimed(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
+        self.serve(cx, uplink, false) || self.serve(cx, uplink, true)
     }
 
     /// Sends one ordered chunk, if there is one whose receiver is taking them.

@@ -263,9 +263,10 @@ impl Charter {
             && self.model.bands().iter().all(|band| band.gradient().len() <= MAX_BAND_CHUNKS)
     }
 
-    /// Whether seals wait for a peer that is slow to fetch the state.
+    /// Whether seals wait for a peer that is slow to fetch the state. A large one is carried through owners' steps at
+    /// next to no cost.
     pub(crate) fn awaits_downloads(&self) -> bool {
-        self.state_bytes() <= AWAITED_STATE_BYTES
+        self.state_bytes() <= AWAITED_STATE_BYTES && !(self.model.steps_at_owners() && self.is_large())
     }
 
     /// Whether a download of the state can end while epochs close: seals wait for it, or it is carried through them.
