@@ -1,6 +1,7 @@
 //! Whole swarms in the simulator, one module for each subject.
 
 mod amendments;
+mod attacks;
 mod big_model;
 mod caps;
 mod copies;

@@ -39,6 +39,12 @@ fn an_impossible_override_is_refused() {
 }
 
 #[test]
+fn an_attack_that_takes_more_than_a_trainer_is_refused() {
+    let lab = Lab::new(&(swarm(2, 5) + "[[event]]\nat_s = 1\ndo = 'attack'\nhow = 'stall'"));
+    assert_refused(&lab, &mut lab.command(), "play `stall` with `swarmstep lab sim`");
+}
+
+#[test]
 fn a_port_in_use_is_refused() {
     let (lab, listener) = (Lab::new(&swarm(2, 5)), TcpListener::bind("127.0.0.1:0").unwrap());
     let port = listener.local_addr().unwrap().port().to_string();

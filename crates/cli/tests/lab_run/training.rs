@@ -54,6 +54,23 @@ fn three_peers_train() {
     assert_trains(3);
 }
 
+#[test]
+fn an_open_run_learns_and_saves_with_a_noisy_stranger_among_its_trainers() {
+    let trusted = swarm(4, 25).replace("[[class]]", "open = true\n[[class]]\ntrusted = true");
+    let strangers = "[[class]]\nname = 'stranger'\ncount = 4\nsamples_per_s = 64\n";
+    let attack = "[[event]]\nat_s = 1\ndo = 'attack'\nhow = 'noise'\nclass = 'stranger'";
+    let lab = Lab::new(&[&trusted, strangers, attack].concat());
+    let report = lab.pass();
+    let (loss, attacks) =
+        (report.loss.expect("the loss was evaluated"), report.attacks.as_ref().expect("one has attacked"));
+    assert!(loss.last < loss.first && report.checkpoints_saved > 0 && attacks.attackers.len() == 1, "{report}");
+    assert!(report.by_class["stranger"].samples_used_share > 0.0, "{report}");
+    for line in lab.record() {
+        let Entry::Anchored(anchor) = line.entry else { continue };
+        assert!(anchor.voters.iter().all(|(name, _)| name.starts_with("open")), "{anchor:?}");
+    }
+}
+
 fn assert_one_process_agrees(settings: &str) {
     let lab = Lab::new(&(swarm(5, 25).replace("staleness = 0", settings) + CHURN));
     let report = lab.pass();

@@ -6,7 +6,7 @@ use super::Promise::FreshAnswers;
 use super::circles::Circles;
 use super::holdings::{Holding, Holdings};
 use super::{CALM_S, Findings, Forks};
-use crate::record::{Digest, Entry, Exit, History, Line, Name};
+use crate::record::{self, Digest, Entry, Exit, History, Line, Name};
 use crate::scenario::Deed;
 
 /// How long a swarm waits for the holders of its newest epochs, once anybody is back.
@@ -96,7 +96,9 @@ pub(super) fn check<'a>(
         Watch { lines, history, holdings: Holdings::new(history), presence, told, robbed, disk_trouble_s: f64::MIN };
     let (mut open, mut ended): (Vec<Blackout>, _) = (Vec::new(), Vec::new());
     let mut began_s = Vec::new();
-    for line in lines {
+    // An open run goes on from what its trusted peers have.
+    let strangers = record::strangers(lines);
+    for line in lines.iter().filter(|line| line.peer.as_ref().is_none_or(|peer| !strangers.contains(peer))) {
         let peer = line.peer.as_ref().and_then(|name| watch.holdings.peers.get(name));
         let was_running = peer.is_some_and(Holding::is_running);
         let was_stopped = peer.is_some_and(|peer| peer.exit.is_some_and(|how| how != Exit::Sleep));

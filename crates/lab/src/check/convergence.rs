@@ -232,6 +232,15 @@ impl<'a> Swarm<'a> {
         circle.members.iter().copied().filter(|name| circle.is_listed || self.peers[name].has_joined).collect()
     }
 
+    fn trusted(&self, members: &[&'a Name]) -> impl Iterator<Item = &'a Name> {
+        members.iter().copied().filter(|name| !self.holdings.peers[name].is_stranger)
+    }
+
+    /// Whether the trusted members of a circle cannot go on. A stranger then knows too little to say why it waits.
+    fn strands_strangers(&self, members: &[&Name]) -> bool {
+        self.holdings.lack_quorum(members) || self.holdings.lack_state(members) || self.holdings.lack_backed(members)
+    }
+
     /// Whether what a member of a circle says that it waits for is really absent.
     fn has_cause(&self, wait: Wait, members: &[&Name], t: f64) -> bool {
         // One that cannot write its mark is in no roster, and so has no round for others to join.
@@ -245,7 +254,8 @@ impl<'a> Swarm<'a> {
             }
             Wait::State => self.holdings.lack_state(members),
             Wait::Backed => self.holdings.lack_backed(members),
-            Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Trusted => self.holdings.lack_quorum(members),
+            Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),
+            Wait::Trusted => self.strands_strangers(members),
             Wait::Unanchored => !members.iter().any(is_running) && self.holdings.lack_quorum(members),
             // Those who are away are no reason to be late.
             Wait::NewerState | Wait::Voters => false,
@@ -334,7 +344,7 @@ impl<'a> Swarm<'a> {
     /// The checkpoint of this epoch is overdue, which is a fault if these peers could have seen to it.
     fn judge_saving(&mut self, members: &[&'a Name], leader: &Name, epoch: u64, t: f64, findings: &mut Findings) {
         let is_able = |peer: &Peer| self.is_bound(peer, t) && peer.has_room(t);
-        let able: Vec<_> = members.iter().copied().filter(|name| is_able(&self.peers[name])).collect();
+        let able: Vec<_> = self.trusted(members).filter(|name| is_able(&self.peers[name])).collect();
         if able.len() < COPIES || self.holdings.lack_state(&able) {
             return;
         }
@@ -410,6 +420,8 @@ impl<'a> Swarm<'a> {
                 continue;
             }
             let wait = peer.waits_for(t).filter(|_| peer.running_at().is_none());
+            let is_stranded = || self.holdings.peers[name].is_stranger && self.strands_strangers(members);
+            let wait = wait.map(|wait| if is_stranded() { Wait::Trusted } else { wait });
             // An anchor can come just before the seal that it names. Such a peer is held to its last epoch.
             let has_just_left = peer.at.is_some() && peer.left_at_s.is_some_and(|at_s| t - at_s <= FIRST_ANSWER_S);
             let fault = match (wait, newest) {

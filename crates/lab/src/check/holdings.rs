@@ -32,6 +32,8 @@ pub(super) struct Holding {
     pub is_full: bool,
     writes: Writes,
     is_undialable: bool,
+    /// Nobody takes a history from a stranger, so what it has counts for nothing.
+    pub is_stranger: bool,
     /// Whether it was online from the newest anchor until a handover was due.
     has_stayed: bool,
     /// How many partitions it is in.
@@ -190,6 +192,7 @@ impl<'a> Holdings<'a> {
             _ if peer.writes.follow(&line.entry) => peer.is_full = peer.writes.are_blocked(),
             Entry::Cut { .. } => peer.cuts += 1,
             Entry::Healed { .. } => peer.cuts = peer.cuts.saturating_sub(1),
+            Entry::Stranger => peer.is_stranger = true,
             Entry::Link { reachable, .. } => peer.is_undialable = !reachable,
             _ => {}
         }
@@ -317,7 +320,7 @@ impl<'a> Holdings<'a> {
     fn all_states(&self, peers: &[&Name]) -> Vec<Digest> {
         let states = peers
             .iter()
-            .filter_map(|name| self.peers.get(name))
+            .filter_map(|name| self.peers.get(name).filter(|peer| !peer.is_stranger))
             .flat_map(|peer| peer.on_disk().filter(|_| !peer.writes.hang()).chain(peer.at));
         states.chain(self.history.start().map(|start| start.seal)).collect()
     }

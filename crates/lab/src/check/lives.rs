@@ -22,6 +22,8 @@ struct Life {
     marks: Vec<(f64, u64)>,
     /// The highest that it has ever announced, on any disk.
     highest: u64,
+    /// If so, nobody takes its word for an epoch.
+    is_stranger: bool,
     /// How many partitions it is in.
     cuts: usize,
     /// When it last left one, and when it last came online.
@@ -65,6 +67,7 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                     life.marks.push((line.t, 0));
                 }
             }
+            Entry::Stranger => life.is_stranger = true,
             Entry::Cut { .. } => life.cuts += 1,
             Entry::Healed { .. } => (life.cuts, life.healed_at_s) = (life.cuts.saturating_sub(1), line.t),
             Entry::Restored { age_s } => life.restored_to_s = line.t - age_s,
@@ -109,7 +112,8 @@ fn check_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line,
     let Some(own) = lives.get(peer).filter(|own| (own.mark..own.highest).contains(&epoch)) else { return };
     // If everybody had forgotten the number, the swarm may come to it anew in just this moment.
     let has_known = |life: &Life| life.mark.min(life.mark_at(own.online_at_s.max(line.t - CROSSING_S))) >= own.highest;
-    let knows_better = |life: &Life| life.exit.is_none() && life.cuts + own.cuts == 0 && has_known(life);
+    let knows_better =
+        |life: &Life| life.exit.is_none() && !life.is_stranger && life.cuts + own.cuts == 0 && has_known(life);
     let back_for_s = |life: &Life| line.t - life.online_at_s.max(life.healed_at_s).max(own.healed_at_s);
     let fault = || format!("had told epoch {} before its disk was replaced", own.highest);
     let others = lives.iter().filter(|(_, life)| knows_better(life) && back_for_s(life) >= GET_IN_TOUCH_S);

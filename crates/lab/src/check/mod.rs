@@ -1,6 +1,6 @@
 //! Checks a record against the six promises. It reads nothing else, and shares no rule with the protocol.
 //!
-//! docs/lab-formats.md lists every rule, and what a record cannot show.
+//! docs/lab-formats.md sums the rules up, and says what a record cannot show.
 
 mod anchors;
 mod answers;

@@ -7,7 +7,7 @@ use super::capacity::Shortage;
 use super::port::PortError;
 use crate::folder::FolderError;
 use crate::link::TooManyCuts;
-use crate::scenario::Deed;
+use crate::scenario::{Attack, Deed};
 
 /// Why a run was not played to its end. The first four come before anything is changed.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +39,9 @@ pub enum LaunchError {
     /// The lab cannot do this to a real process.
     #[error("`{0}` can only be played in the simulator: use `swarmstep lab sim`")]
     NeedsSimulator(Deed),
+    /// A real process runs the volunteers' own code, which has no lies in it.
+    #[error("real processes can attack only by `noise` and `flip`: play `{0}` with `swarmstep lab sim`")]
+    AttackNeedsSimulator(Attack),
     /// The stand-in only computes gradients.
     #[error("the stand-in takes no local steps: play this scenario with `lab sim`")]
     LocalSteps,

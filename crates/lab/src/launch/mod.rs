@@ -81,6 +81,9 @@ fn check_deeds(scenario: &Scenario) -> Result<(), LaunchError> {
     if scenario.run.local_steps.is_some() {
         return Err(LaunchError::LocalSteps);
     }
+    if let Some(how) = scenario.events.iter().filter_map(|event| event.how).find(|how| how.is_only_simulated()) {
+        return Err(LaunchError::AttackNeedsSimulator(how));
+    }
     let mut deeds = scenario.events.iter().map(|event| event.deed);
     deeds.find(|deed| deed.is_only_simulated()).map_or(Ok(()), |deed| Err(LaunchError::NeedsSimulator(deed)))
 }

@@ -163,6 +163,7 @@ impl Peer {
         let trainer = stand_in.trainer(briefing.samples_per_s, assignment.batch);
         let controls = trainer.controls();
         controls.poison(briefing.poisoned);
+        controls.attack(briefing.attack);
 
         let links = Table::open(&assignment.links)?;
         let own_address = SocketAddr::from((assignment.home_ip.unwrap_or(links.ip(index)), port));
@@ -210,6 +211,7 @@ impl Peer {
         self.router.refresh();
         self.trainer.set_speed(briefing.samples_per_s);
         self.trainer.poison(briefing.poisoned);
+        self.trainer.attack(briefing.attack);
         if briefing.disk_full != self.briefing.disk_full {
             fill_disk(briefing.disk_full).expect("a soft limit can be set to anything up to the hard one");
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
 use crate::record::{Digest, Line};
-use crate::scenario::Run;
+use crate::scenario::{Attack, Run};
 
 /// The first line in. Of all this, the node is told only what a volunteer's would be: its folder, the charter, its
 /// invitation, its port and, if it is among the bootstrap peers, its own address.
@@ -39,6 +39,7 @@ pub(super) struct Assignment {
 pub(super) struct Briefing {
     pub samples_per_s: f64,
     pub poisoned: bool,
+    pub attack: Option<Attack>,
     pub disk_full: bool,
     /// Evaluate the loss of your state, once it is of this epoch or a later one.
     pub loss_of_epoch: Option<u64>,

@@ -136,11 +136,11 @@ impl Troupe {
     pub(super) fn command(&self, peer: usize, order: Order) {
         let member = &self.members[peer];
         if let Order::Start(conditions) | Order::Set(conditions) = order {
-            let Conditions { samples_per_s, poisoned, disk_full, link: _, skew_s: _, disk_faults: _, attack: _ } =
+            let Conditions { samples_per_s, poisoned, disk_full, link: _, skew_s: _, disk_faults: _, attack } =
                 conditions;
             member.briefing.send_modify(|briefing| {
                 let loss_of_epoch = briefing.loss_of_epoch.filter(|_| matches!(order, Order::Set(_)));
-                *briefing = Briefing { samples_per_s, poisoned, disk_full, loss_of_epoch };
+                *briefing = Briefing { samples_per_s, poisoned, attack, disk_full, loss_of_epoch };
             });
         }
         // A keeper listens until it is dismissed. If it has panicked, `dismiss` says so.

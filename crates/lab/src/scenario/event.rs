@@ -137,7 +137,7 @@ pub enum Deed {
 impl Deed {
     /// Whether the lab has no way to do this to a real process.
     pub fn is_only_simulated(self) -> bool {
-        matches!(self, Self::Quota | Self::Stall | Self::Misread | Self::Sever | Self::Attack)
+        matches!(self, Self::Quota | Self::Stall | Self::Misread | Self::Sever)
     }
 }
 
@@ -177,14 +177,26 @@ pub enum Attack {
     Leech,
     /// It runs twenty more peers on its invitation, and they all send one owner as many parts as it will keep.
     Hoard,
+    /// It promises twice its work and breaks off its upload, whenever it is not under suspicion.
+    Ambush,
+    /// It changes numbers and flags in its messages at random, to extremes.
+    Garble,
 }
 
 impl Attack {
     /// Every one.
-    pub const ALL: [Self; 13] = {
+    pub const ALL: [Self; 15] = {
         use Attack::*;
-        [Noise, Flip, Inflate, ForgePart, WrongSum, Stall, ForgeSeal, Sybil, Usurp, Dawdle, Slander, Leech, Hoard]
+        [
+            Noise, Flip, Inflate, ForgePart, WrongSum, Stall, ForgeSeal, Sybil, Usurp, Dawdle, Slander, Leech, Hoard,
+            Ambush, Garble,
+        ]
     };
+
+    /// Whether the lab has no way to have a real process do this. It controls only that one's trainer.
+    pub fn is_only_simulated(self) -> bool {
+        !matches!(self, Self::Noise | Self::Flip)
+    }
 
     /// Whether it runs further peers.
     pub fn has_sybils(self) -> bool {

@@ -79,6 +79,10 @@ fn a_mistake_in_the_file_is_one_line_that_names_its_line() {
         ("\"kill\"", "\"skew\"", "line 19: event.0.do is skew, which needs by_s"),
         ("\"kill\"", "\"kill\"\nclass = \"dsl\"", "line 20: event.0.class names no class"),
         ("\"kill\"", "\"kill\"\nfactor = 2", "line 20: event.0.factor does not go with do = \"kill\""),
+        ("\"kill\"", "\"attack\"", "line 19: event.0.do is attack, which needs how"),
+        ("\"kill\"", "\"kill\"\nhow = \"flip\"", "line 20: event.0.how does not go with"),
+        ("\"kill\"", "\"attack\"\nhow = \"sybil\"\nshare = 0.5", "line 20: event.0.how runs further peers"),
+        ("padding_mb = 1", "padding_mb = 1\nopen = true", "line 6: run.open needs a class with trusted = true"),
         ("\"kill\"", "\"kill\"\nshare = 1.5", "line 20: event.0.share must be"),
         ("\"kill\"", "\"kill\"\nevery_s = 0", "line 20: event.0.every_s must be at least"),
     ] {

@@ -173,10 +173,9 @@ impl World<'_> {
 
     fn within_reach(&self) -> impl Iterator<Item = (&Machine, &Peer)> {
         let is_cut_off = |machine: &Machine| self.director.partitions().places(machine.enrolled.index).next().is_some();
-        let machines = self
-            .machines
-            .iter()
-            .filter(move |machine| machine.is_awake() && !machine.has_attacked && !is_cut_off(machine));
+        // The commands believe no stranger.
+        let is_believed = |machine: &Machine| !machine.has_attacked && !machine.enrolled.is_stranger;
+        let machines = self.machines.iter().filter(move |it| it.is_awake() && is_believed(it) && !is_cut_off(it));
         machines.filter_map(|machine| Some((machine, &machine.process.as_ref()?.peer)))
     }
 

@@ -4,13 +4,18 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use swarmstep_node::{Batch, Computed, Gradient, Trainer};
-use swarmstep_tensor::Chunk;
+use swarmstep_tensor::{Chunk, Hash};
 
 use super::pace::Pace;
 use super::{GradientSum, Network, StandIn};
+use crate::scenario::Attack;
 
 /// What a poisoned trainer turns in, one contribution after another.
 const POISONS: [f32; 3] = [f32::NAN, f32::INFINITY, 1e30];
+/// What `noise` multiplies one contribution in three by.
+const NOISE: f32 = 1000.0;
+/// What `flip` multiplies each by. Its node reports the true norm, and would be found out with much more.
+const FLIP: f32 = -3.0;
 
 /// Computes the small network's gradients, then sleeps for the rest of the time that the batch should take.
 pub struct StandInTrainer {
@@ -21,7 +26,7 @@ pub struct StandInTrainer {
 
 impl StandInTrainer {
     pub(super) fn new(stand_in: StandIn, samples_per_s: f64, batch: u32) -> Self {
-        let machine = Machine { pace: Pace::new(samples_per_s), poisoned: false, poisons_given: 0 };
+        let machine = Machine { pace: Pace::new(samples_per_s), poisoned: false, poisons_given: 0, attack: None };
         let shared = Shared { full_samples_per_s: samples_per_s, machine: Mutex::new(machine), sped: Condvar::new() };
         Self { stand_in, batch, controls: Controls(Arc::new(shared)) }
     }
@@ -43,9 +48,14 @@ impl Trainer for StandInTrainer {
         let sum = self.stand_in.gradient(&network, first_sample..first_sample + u64::from(self.batch));
         let poisoned = self.controls.sleep_out_batch().poisoned;
         let poisoned_by = poisoned.then(|| self.controls());
+        let factor = match self.controls.machine().attack {
+            Some(Attack::Noise) if Hash::of_value("noise", &first_sample).prefix().is_multiple_of(3) => NOISE,
+            Some(Attack::Flip) => FLIP,
+            _ => 1.0,
+        };
         (
             Computed::consecutive(first_sample, self.batch),
-            StandInGradient { stand_in: self.stand_in.clone(), sum, poisoned_by },
+            StandInGradient { stand_in: self.stand_in.clone(), sum, poisoned_by, factor },
         )
     }
 }
@@ -55,6 +65,8 @@ pub struct StandInGradient {
     stand_in: StandIn,
     sum: GradientSum,
     poisoned_by: Option<Controls>,
+    /// What all of it is multiplied by. The first batch decides.
+    factor: f32,
 }
 
 impl Gradient for StandInGradient {
@@ -65,10 +77,13 @@ impl Gradient for StandInGradient {
 
     fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
         let (count, values) = (self.stand_in.model.gradient_chunks(), Arc::new(self.sum.values(self.stand_in)));
-        let turn = self.poisoned_by.map(|controls| controls.next_poison());
+        let (turn, factor) = (self.poisoned_by.map(|controls| controls.next_poison()), self.factor);
         (0..count).zip(std::iter::repeat(values)).map(move |(index, values)| {
             Unmade(move || {
                 let mut values = values(index);
+                if factor != 1.0 {
+                    values.iter_mut().for_each(|value| *value *= factor);
+                }
                 // A single value in a single chunk is the hardest to catch: every other owner gets a sound part.
                 if let Some(turn) = turn.filter(|turn| turn % count as usize == index as usize) {
                     values[0] = POISONS[turn % POISONS.len()];
@@ -103,6 +118,7 @@ struct Machine {
     pace: Pace,
     poisoned: bool,
     poisons_given: usize,
+    attack: Option<Attack>,
 }
 
 impl Controls {
@@ -120,6 +136,11 @@ impl Controls {
     /// While `on`, each batch that ends spoils its contribution with a NaN, an infinite or an enormous value, in turn.
     pub fn poison(&self, on: bool) {
         self.machine().poisoned = on;
+    }
+
+    /// Has it lie in one of the two ways that take only a trainer.
+    pub fn attack(&self, how: Option<Attack>) {
+        self.machine().attack = how;
     }
 
     fn machine(&self) -> MutexGuard<'_, Machine> {

@@ -1,4 +1,4 @@
-//! Lies about where an attacker and the others stand: `dawdle`, `slander` and `leech`.
+//! Lies about where an attacker and the others stand: `dawdle`, `ambush`, `slander` and `leech`.
 
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use crate::sim::symbol;
 const LONG: Duration = Duration::from_secs(50);
 /// As far ahead as a mark is believed.
 const FALSE_MARK: u64 = 60_000;
+/// For so many epochs nobody counts on a defaulter. Those who lie in ambush take turns.
+const SUSPICION: u64 = 17;
 /// A leech asks each of so many peers for so many chunks in a turn.
 const LEECHED: (usize, usize) = (8, 32);
 
@@ -32,6 +34,20 @@ impl Attacker {
                 (means.lag, means.tail, means.delay) = (LONG.into(), Some(LONG.into()), LONG.into());
             }
             _ => {}
+        }
+        !matches!(message, Message::Chunk(_, Label::Part(part)) if part.index == 0)
+    }
+
+    /// Gives whether to send this.
+    pub(super) fn ambush(&mut self, message: &mut Message) -> bool {
+        let (epoch, turn) = (self.heard.tip.as_ref().map_or(0, |(tip, _)| tip.epoch.0), self.liar as u64 % SUSPICION);
+        let is_open = self.heard.info.as_ref().is_some_and(|info| info.is_stranger());
+        if is_open && (epoch % SUSPICION != turn || self.caught_in.is_some_and(|caught| epoch < caught + SUSPICION - 1))
+        {
+            return true;
+        }
+        if let Some(RoundMessage::CheckIn(check_in)) = in_round(message) {
+            check_in.pace.iter_mut().for_each(|pace| pace.batch = pace.batch.saturating_mul(2));
         }
         !matches!(message, Message::Chunk(_, Label::Part(part)) if part.index == 0)
     }
@@ -74,7 +90,8 @@ impl Attacker {
         for (root, count) in wanted.into_iter().filter_map(|(root, count)| Some((root?, count))) {
             let chunks = rand::seq::index::sample(&mut self.rng, count as usize, LEECHED.1.min(count as usize));
             let (chunks, urgency) = (chunks.iter().map(|index| index as u32).collect(), Urgency::Deciding);
-            let request = Request { root, chunks, urgency, worth: u32::MAX, catching_up: false, insists: true };
+            let request =
+                Request { root, chunks, urgency, worth: u32::MAX, catching_up: self.rng.random(), insists: true };
             self.send(busiest.clone(), &Message::Have(Box::new(self.having(root, count, false))));
             self.send(busiest.clone(), &Message::Request(request));
         }

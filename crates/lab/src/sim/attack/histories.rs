@@ -62,9 +62,10 @@ impl Attacker {
             // Nobody has its parent, so nobody can check what it says of its ancestors.
             _ => (body.parent, body.lineage) = (body.state.root(), tip.lineage.clone()),
         }
-        let mut seals = vec![self.sealed(charter, body)];
-        while seals.len() < LONGER {
-            seals.push(self.sealed(charter, self.child(charter, &seals[seals.len() - 1], None, &update, &state)));
+        let next = |parent: &Seal| self.sealed(charter, self.child(charter, parent, None, &update, &state));
+        let seals = Vec::from_iter(std::iter::successors(self.sealed(charter, body), next).take(LONGER));
+        if seals.is_empty() {
+            return;
         }
         let forgery = Forgery { seals, state, update };
         let (audience, root) = (self.audience(plan), forgery.tip().state_root());
@@ -111,12 +112,17 @@ impl Attacker {
         }
     }
 
+    /// `None` if an amendment would have had to come into force in it.
+    ///
     /// # Panics
-    /// If it would fail the checks that need no parent, since the attack would then test nothing.
-    fn sealed(&self, charter: &Charter, body: Body) -> Seal {
+    /// If it fails the checks that need no parent for another reason, since the attack would then test nothing.
+    fn sealed(&self, charter: &Charter, body: Body) -> Option<Seal> {
+        let is_amended = !body.eras.course.amendments().list().is_empty();
         let (proposal, ballot, signer) = (UncheckedProposal::new(body), Ballot(0), FakeSigner(self.me.key));
         let votes = Arc::from([Some(signer.sign(&ballot.digest(proposal.hash())))]);
-        UncheckedSeal { proposal, ballot, votes }.check(charter, &ORGANISER, &signer).expect("a forgery is well made")
+        let checked = UncheckedSeal { proposal, ballot, votes }.check(charter, &ORGANISER, &signer);
+        assert!(checked.is_ok() || is_amended, "a forgery is badly made: {checked:?}");
+        checked.ok()
     }
 
     /// Its hails say that it has the forgery's state, and a large and lively round on it.

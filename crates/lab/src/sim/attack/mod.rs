@@ -4,6 +4,7 @@
 //! An attacker knows only what its own process hears, and signs only with its own key.
 
 mod claims;
+mod garble;
 mod gradients;
 mod histories;
 mod parts;
@@ -44,6 +45,8 @@ pub struct Attacker {
     /// Its sums and steps that are under way, each with how many chunks of the result are those.
     sums: Vec<(JobId, usize)>,
     outbox: VecDeque<(Contact, Letter)>,
+    /// The last epoch in which it was named as a defaulter.
+    caught_in: Option<u64>,
     turns: u64,
     turn_at: Duration,
 }
@@ -65,7 +68,21 @@ struct Heard {
 impl Attacker {
     pub fn new(how: Attack, me: PeerId, liar: usize, rng: ChaCha8Rng) -> Self {
         let (heard, lies, sums, outbox, turn_at) = Default::default();
-        Self { how, me, liar, rng, heard, lies, forgery: None, hoarded_in: [None; 2], sums, outbox, turns: 0, turn_at }
+        Self {
+            how,
+            me,
+            liar,
+            rng,
+            heard,
+            lies,
+            forgery: None,
+            hoarded_in: [None; 2],
+            sums,
+            outbox,
+            caught_in: None,
+            turns: 0,
+            turn_at,
+        }
     }
 
     /// The next letter to send.
@@ -134,6 +151,8 @@ impl Attacker {
             Attack::ForgeSeal => self.boast(&mut letter.message),
             Attack::Usurp => self.claim_trust(&mut letter.message),
             Attack::Dawdle => return self.dawdle(&mut letter.message),
+            Attack::Ambush => return self.ambush(&mut letter.message),
+            Attack::Garble => garble::garble(&mut letter.message, &mut self.rng),
             Attack::Slander => self.slander(&mut letter.message),
             Attack::Leech => return self.feign_serving(letter),
             Attack::Hoard => {
@@ -157,6 +176,10 @@ impl Attacker {
         }
         if self.heard.tip.as_ref().is_none_or(|(known, _)| known.hash() != tip.hash()) {
             self.lies.learn_from(&tip);
+            let own = tip.roster.0.iter().find(|member| member.info.contact.id == self.me);
+            if own.is_some_and(|own| own.info.stranger.is_some_and(|it| it.has_defaulted)) {
+                self.caught_in = Some(tip.epoch.0);
+            }
             self.heard.tip = Some((tip.clone(), Arc::new(Plan::new(tip.hash(), 0, tip.roster.clone()))));
         }
         let (charter, plan) = (&tip.next_charter(charter), &self.heard.tip.as_ref().expect("it is set").1.clone());
