@@ -1,6 +1,7 @@
-//! `swarmstep invite`: gives one volunteer's invitation, or those of a whole list.
+//! `swarmstep invite`: gives one volunteer's invitation, those of a whole list, or a stock for strangers.
 
 mod list;
+mod stock;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -10,12 +11,13 @@ use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::disk::sync_name;
-use swarmstep_node::trust::{Invitation, Name, Notice, Place};
+use swarmstep_node::trust::{Invitation, Name, Notice, Place, Rights};
 use swarmstep_node::{Member, Scouted, are_delivered, find_members};
 use swarmstep_organiser::office::Office;
 use tempfile::NamedTempFile;
 
 use self::list::{Form, List};
+use self::stock::Stock;
 use crate::join::dht_for;
 use crate::names::{self, Spellings};
 use crate::{Failure, revoke};
@@ -26,7 +28,7 @@ const MAX_INVITATION_BYTES: u64 = 16 << 10;
 #[derive(Args)]
 pub struct Command {
     /// The volunteer, as all members will see them. Each needs a name of their own: inviting a name again renews its invitation
-    #[arg(required_unless_present = "from", value_parser = names::pasted)]
+    #[arg(required_unless_present_any = ["from", "stock"], value_parser = names::pasted)]
     name: Option<Name>,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -43,6 +45,11 @@ pub struct Command {
     /// They may become voters, as is usual. Only a folder that has been copied or restored needs to be told
     #[arg(long, conflicts_with = "no_vote")]
     vote: bool,
+    /// In an open run: they may lead, sum and vote, and so could spoil the model. Anybody else is a stranger
+    #[arg(long, conflicts_with_all = ["no_vote", "vote", "from", "stock"])]
+    trusted: bool,
+    #[command(flatten)]
+    stock: Stock,
     /// Write it to a file that only you can read, instead of printing it. It replaces only an invitation of theirs
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -80,6 +87,10 @@ enum Problem {
          `swarmstep revoke --deliver` has said Revoked, give --vouch"
     )]
     StillRevoking(Name),
+    #[error("in an open run a vote goes with every other role: if you trust them with the model, give --trusted")]
+    VoteInOpenRun,
+    #[error("this run takes no strangers, so everybody is trusted: leave out --trusted")]
+    AllTrusted,
     #[error("{0} is there already, so nobody was invited: choose another name")]
     Exists(PathBuf),
     #[error("cannot write {0}: {1}")]
@@ -89,12 +100,26 @@ enum Problem {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let office = Office::open(&self.dir)?;
-        let revoking = revoke::deliver_pending(&office, &self.peers)?;
-        match (&self.name, &self.from) {
-            (Some(name), _) => {
-                self.invite_one(&office, &Spellings::of(&office.volunteers()?).resolve(name)?, &revoking)?
+        match office.charter().charter().is_open() {
+            true if self.vote => return Err(Problem::VoteInOpenRun.into()),
+            false if self.trusted => return Err(Problem::AllTrusted.into()),
+            _ => {}
+        }
+        let spellings = Spellings::of(&office.volunteers()?);
+        let name = self.name.as_ref().map(|name| spellings.resolve(name)).transpose()?;
+        if let Some(name) = name.as_ref().filter(|_| self.trusted) {
+            self.check_out_file(&office, name)?;
+            if office.revoke_to_trust(name, &self.peers)? {
+                eprintln!(
+                    "{name} was a stranger. That invitation is revoked, and their peer stops until it has the new one."
+                );
             }
-            (None, file) => self.invite_list(&office, file.as_ref().expect("clap demands a name or a file"))?,
+        }
+        let revoking = revoke::deliver_pending(&office, &self.peers)?;
+        match (&name, &self.from) {
+            (Some(name), _) => self.invite_one(&office, name, &revoking)?,
+            (None, Some(file)) => self.invite_list(&office, file)?,
+            (None, None) => self.stock.sign(&office, &self)?,
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -102,15 +127,13 @@ impl Command {
     /// Gives the invitations, and whether the first is a renewal. The swarm is asked for its members with that one.
     fn issue(&self, office: &Office, names: &[Name]) -> Result<(Vec<Invitation>, bool), Failure> {
         let Some(first) = names.first() else { return Ok((Vec::new(), false)) };
-        let vote = (self.vote || self.no_vote).then_some(self.vote);
+        let vote = (self.vote || self.trusted || self.no_vote).then_some(!self.no_vote);
         // Each further turn takes a revocation that the key has signed.
         loop {
             let is_renewal = office.has_invited(first)?;
             let invitations = office.invite_all(names, vote, &office.peers_or(&self.peers)?)?;
-            let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
-            let mut leads: Vec<_> = known.iter().map(|it| it.address).collect();
-            leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
-            let found = match find_members(&invitations[0], &leads, &office.revoked()?, &dht_for(&self.dir))? {
+            let (known, scouted) = self.scout(office, &invitations[0])?;
+            let found = match scouted {
                 Scouted::Members(found) => Some(found),
                 Scouted::Nobody if self.vouch || office.knows_all_volunteers()? => None,
                 Scouted::Nobody => return Err(Problem::MayBeRevoked.into()),
@@ -126,6 +149,21 @@ impl Command {
             let peers = with_members(invitations[0].peers(), found, known, office)?;
             return Ok((invitations.into_iter().map(|it| it.with_peers(peers.clone())).collect(), is_renewal));
         }
+    }
+
+    /// The members that were known before, and what asking the swarm with an invitation brings now.
+    fn scout(&self, office: &Office, invitation: &Invitation) -> Result<(Vec<Member>, Scouted), Failure> {
+        let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
+        let mut leads: Vec<_> = known.iter().map(|it| it.address).collect();
+        leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
+        Ok((known, find_members(invitation, &leads, &office.revoked()?, &dht_for(&self.dir))?))
+    }
+
+    /// Refuses a file that `name`'s invitation could not be written to.
+    fn check_out_file(&self, office: &Office, name: &Name) -> Result<(), Problem> {
+        self.out
+            .as_deref()
+            .map_or(Ok(()), |file| earlier_in(file, name, office).and_then(|_| Draft::new(file)).map(drop))
     }
 
     fn invite_list(&self, office: &Office, file: &Path) -> Result<(), Failure> {
@@ -168,7 +206,7 @@ impl Command {
         if revoking.contains(name) && !office.has_invited(name)? && !self.vouch {
             return Err(Problem::StillRevoking(name.clone()).into());
         }
-        self.out.as_deref().map(|file| earlier_in(file, name, office).and_then(|_| Draft::new(file))).transpose()?;
+        self.check_out_file(office, name)?;
         if !office.has_invited(name)? {
             office.note_unsent([name.clone()])?;
         }
@@ -188,8 +226,15 @@ impl Command {
             );
         }
         eprintln!("Send this to {name} privately: whoever has it can join the run as {name}.");
-        if !invitation.volunteer().may_vote {
-            eprintln!("It has no vote. To give {name} one, revoke it and invite them again.");
+        match invitation.volunteer().rights {
+            Rights::NoVote => eprintln!("It has no vote. To give {name} one, revoke it and invite them again."),
+            Rights::Stranger(_) => {
+                eprintln!("It is a stranger's. If you come to trust {name}, invite them again with --trusted.")
+            }
+            Rights::Vote if self.trusted => {
+                eprintln!("It is TRUSTED: whoever has it can spoil the model, or stop the run.")
+            }
+            Rights::Vote => {}
         }
         if self.no_vote && !office.knows_all_volunteers()? {
             eprintln!("If {name} was given a vote since this folder was copied, they keep it until revoked.");

@@ -307,7 +307,7 @@ fn inviting_a_name_again_neither_gives_it_a_vote_nor_seems_to_take_one_away() {
     let may_vote = |arguments: &[&str]| {
         let text = printed(swarmstep(home.path(), arguments));
         assert!(is_welcome(&text));
-        text.parse::<Invitation>().unwrap().volunteer().may_vote
+        text.parse::<Invitation>().unwrap().volunteer().may_vote()
     };
     assert!(!may_vote(&["invite", "ada", "--no-vote"]) && !may_vote(&["invite", "ada"]));
     printed(swarmstep(home.path(), &["revoke", "ada"]));
@@ -503,7 +503,7 @@ fn a_backup_does_not_guess_whether_a_volunteer_whom_it_does_not_know_has_a_vote(
     let invite = |arguments: &[&str]| printed(swarmstep(backup.path(), &[&["invite"], arguments].concat()));
     assert!(invite(&["dora", "--no-vote"]) == dora && invite(&["dora"]) == dora && invite(&["ada"]) == ada);
     assert!(complaint(swarmstep(backup.path(), &["invite", "dora", "--vote"])).contains("revoke it first"));
-    assert!(invite(&["eve", "--vote"]).parse::<Invitation>().unwrap().volunteer().may_vote);
+    assert!(invite(&["eve", "--vote"]).parse::<Invitation>().unwrap().volunteer().may_vote());
 }
 
 #[test]

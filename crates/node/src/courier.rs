@@ -30,7 +30,7 @@ pub enum Unconfirmed {
     #[error(transparent)]
     Unanswered(io::Error),
     /// It may have been taken by a peer whose word does not count.
-    #[error("its answer does not count, as it is the revoked volunteer's peer, or no member of this run")]
+    #[error("its answer does not count, as it is the revoked volunteer's peer, a stranger's, or no member of this run")]
     Untrusted,
 }
 

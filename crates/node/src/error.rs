@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use swarmstep_protocol::Epoch;
 use swarmstep_tensor::ModelError;
+use swarmstep_trust::door::Pace;
 use swarmstep_trust::{Name, Place, TextError};
 
 use crate::caps::MonthlyCap;
@@ -33,6 +35,8 @@ pub enum JoinError {
     NoRoute(Vec<Place>),
     #[error("the peers that answer are not in the run that this invitation is for: ask the organiser for a new one")]
     WrongInvitation,
+    #[error("this invitation counts from epoch {from}, and the run is at epoch {}: {}", .pace.epoch, come_back(*.from, *.pace))]
+    Early { from: Epoch, pace: Pace },
     /// Only ever on the organiser's signature.
     #[error("the organiser has revoked {0}'s invitation: ask for a new one if you think that this is a mistake")]
     Revoked(Name),
@@ -116,4 +120,16 @@ pub struct SlowLink {
     pub bytes_per_s: u64,
     /// The least that would do.
     pub needed_bytes_per_s: u64,
+}
+
+fn come_back(from: Epoch, pace: Pace) -> String {
+    let Some(epoch_time) = pace.epoch_time else { return "start again when it has got there".into() };
+    let minutes = (from.0.saturating_sub(pace.epoch.0) as f64 * epoch_time.as_secs_f64() / 60.0).ceil();
+    let wait = match minutes {
+        ..=1.0 => "a minute".into(),
+        ..=120.0 => format!("{minutes} minutes"),
+        ..=2880.0 => format!("{:.0} hours", minutes / 60.0),
+        _ => format!("{:.0} days", minutes / 1440.0),
+    };
+    format!("at its present pace, start again in about {wait}")
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use swarmstep_protocol::rendezvous::{ASK_AFTER, ASK_EVERY};
-use swarmstep_trust::door::Rebuff;
+use swarmstep_trust::door::{Pace, Rebuff};
 use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -104,6 +104,7 @@ pub(crate) async fn fetch(
 ) -> Result<SignedCharter, JoinError> {
     let (began, mut has_warned) = (Instant::now(), false);
     let (mut errands, mut busy, mut other_version) = (JoinSet::new(), HashSet::new(), None);
+    let mut early = None::<Pace>;
     let mut ask_at = began + ASK_AFTER;
     loop {
         if Instant::now() >= ask_at {
@@ -132,12 +133,19 @@ pub(crate) async fn fetch(
                     return Err(JoinError::Revoked(invitation.volunteer().name));
                 }
                 Err(ErrandError::Rebuff(Rebuff::Version(theirs))) => other_version = Some(theirs),
+                Err(ErrandError::Rebuff(Rebuff::Early(pace))) => {
+                    early = early.into_iter().chain([pace]).max_by_key(|it| it.epoch);
+                }
                 Err(ErrandError::Rebuff(Rebuff::Stranger)) => refused = true,
                 Err(ErrandError::Silence(_)) => silent = true,
             }
         }
         let enough = places.is_empty() && !rendezvous.is_on() || began.elapsed() >= patience;
         let is_settled = errands.is_empty() && (enough || !silent);
+        // Everybody who answers has had the time to, and a trusted peer's word is enough.
+        if let Some(pace) = early {
+            return Err(JoinError::Early { from: invitation.volunteer().first_epoch(), pace });
+        }
         match other_version {
             Some(theirs) if is_settled => return Err(JoinError::Version { ours: swarmstep_protocol::VERSION, theirs }),
             None if refused && is_settled => return Err(JoinError::WrongInvitation),

@@ -110,7 +110,7 @@ pub(crate) async fn search(
             }
             Some((address, outcome)) = calls.next() => if let Ok((pass, directory)) = outcome {
                 let (peer, volunteer, up_seconds) = (pass.peer, invitation_id(pass.volunteer.key), directory.up_seconds);
-                if !revoked.contains(&volunteer) {
+                if !revoked.contains(&volunteer) && !pass.volunteer.is_stranger() {
                     let is_at_home = directory.addresses.first() == Some(&address);
                     found.push(Found { address, peer, volunteer, up_seconds, is_named: false, is_at_home });
                     let credit = credits.entry(volunteer).or_insert(MAX_PLACES);

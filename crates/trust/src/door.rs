@@ -4,10 +4,11 @@
 //! protocol's version**, so that peers of different versions can prove to each other that this is what divides them.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::PeerKey;
+use swarmstep_protocol::{Epoch, PeerKey};
 
 use crate::gate::{Denial, Gate};
 use crate::key::VolunteerKey;
@@ -60,6 +61,17 @@ pub enum Answer {
     Revoked(Revocation),
     /// The listener's own pass. It has no charter yet, and asks a peer of its own version to end the connection with that.
     NeedsCharter(Pass),
+    /// The listener's own pass. The dialler's invitation does not count yet. Only a stranger is ever told this.
+    Early(Pass, Pace),
+}
+
+/// How far a run has got, as one peer knows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// That of its newest anchor.
+    pub epoch: Epoch,
+    /// How long epochs have lately taken, if it has seen some.
+    pub epoch_time: Option<Duration>,
 }
 
 impl From<Denial> for Answer {
@@ -81,6 +93,8 @@ pub enum Rebuff {
     Version(u32),
     #[error("it has proved that this peer's invitation is revoked")]
     Expelled(Revocation),
+    #[error("it is trusted, and says that the run is only at epoch {}", .0.epoch)]
+    Early(Pace),
 }
 
 impl Answer {
@@ -90,6 +104,9 @@ impl Answer {
             Self::Welcome(pass) if gate.judge(listener, &pass).is_ok() => Ok(pass),
             Self::Revoked(proof) if proof.volunteer == *own && proof.holds_in(gate.run()) => {
                 Err(Rebuff::Expelled(proof))
+            }
+            Self::Early(pass, pace) if pass.volunteer.may_vote() && gate.judge(listener, &pass).is_ok() => {
+                Err(Rebuff::Early(pace))
             }
             _ => Err(Rebuff::Stranger),
         }

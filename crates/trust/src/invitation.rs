@@ -9,7 +9,7 @@ use swarmstep_protocol::{PeerKey, Signature, Signer};
 use crate::charter::Run;
 use crate::key::{Secret, VolunteerKey, signed};
 use crate::name::Name;
-use crate::pass::{Pass, Volunteer};
+use crate::pass::{Pass, Rights, Volunteer};
 use crate::place::{MAX_PLACES, Place};
 use crate::rendezvous::RecordKeys;
 use crate::text::{self, TextError};
@@ -27,7 +27,7 @@ struct Contents {
     run: Run,
     secret: Secret,
     name: Name,
-    may_vote: bool,
+    rights: Rights,
     signature: Signature,
     /// Not signed: a wrong place can only waste a dial.
     peers: Vec<Place>,
@@ -41,10 +41,10 @@ fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<R
 }
 
 impl Invitation {
-    pub(crate) fn issue(run: Run, organiser: &Secret, secret: Secret, name: Name, may_vote: bool) -> Self {
-        let volunteer = Volunteer { key: VolunteerKey(secret.public()), name, may_vote };
+    pub(crate) fn issue(run: Run, organiser: &Secret, secret: Secret, name: Name, rights: Rights) -> Self {
+        let volunteer = Volunteer { key: VolunteerKey(secret.public()), name, rights };
         let signature = organiser.sign(&volunteer.digest(&run));
-        Self(Contents { run, secret, name: volunteer.name, may_vote, signature, peers: Vec::new(), record_keys: None })
+        Self(Contents { run, secret, name: volunteer.name, rights, signature, peers: Vec::new(), record_keys: None })
     }
 
     pub(crate) fn with_record_keys(self, keys: Option<RecordKeys>) -> Self {
@@ -68,7 +68,7 @@ impl Invitation {
 
     /// Whom it is for.
     pub fn volunteer(&self) -> Volunteer {
-        Volunteer { key: VolunteerKey(self.0.secret.public()), name: self.0.name.clone(), may_vote: self.0.may_vote }
+        Volunteer { key: VolunteerKey(self.0.secret.public()), name: self.0.name.clone(), rights: self.0.rights }
     }
 
     /// Where to look for the swarm.

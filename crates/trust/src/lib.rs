@@ -27,7 +27,7 @@ pub use key::{OrganiserKey, VolunteerKey};
 pub use name::{Name, NameError, OWN_NAME};
 pub use order::{AmendmentRecord, Approval, Request, Subject};
 pub use organiser::Organiser;
-pub use pass::{Pass, Volunteer};
+pub use pass::{Pass, Rights, Volunteer};
 pub use place::{MAX_PLACES, Place, PlaceError};
 pub use rendezvous::RecordKeys;
 pub use revocation::{Notice, Revocation};

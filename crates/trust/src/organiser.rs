@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use swarmstep_protocol::Charter;
+use swarmstep_protocol::{Charter, Epoch};
 use swarmstep_tensor::Hash;
 
 use crate::charter::SignedCharter;
@@ -12,6 +12,7 @@ use crate::invitation::Invitation;
 use crate::key::{Secret, VolunteerKey};
 use crate::name::Name;
 use crate::order::{Approval, Request};
+use crate::pass::Rights;
 use crate::rendezvous::RecordKeys;
 use crate::revocation::Revocation;
 
@@ -48,19 +49,29 @@ impl Organiser {
     /// The same name and serial always give the same key. So the organiser stores no volunteer's secret, and can
     /// revoke anybody with a backup made on the first day.
     pub fn invite(&self, name: &Name, serial: u32) -> Invitation {
-        self.issue(name, serial, true)
+        self.issue(name, serial, Rights::Vote)
     }
 
     /// The same, for a volunteer whose machines never become voters. It has the same key, so one revocation ends both.
+    /// In an open run it is a stranger's.
     pub fn invite_without_vote(&self, name: &Name, serial: u32) -> Invitation {
-        self.issue(name, serial, false)
+        self.issue(
+            name,
+            serial,
+            if self.charter.charter().is_open() { Rights::Stranger(Epoch(0)) } else { Rights::NoVote },
+        )
     }
 
-    fn issue(&self, name: &Name, serial: u32, may_vote: bool) -> Invitation {
+    /// The same, for a stranger who may join once the run has reached an epoch.
+    pub fn invite_stranger(&self, name: &Name, serial: u32, from: Epoch) -> Invitation {
+        self.issue(name, serial, Rights::Stranger(from))
+    }
+
+    fn issue(&self, name: &Name, serial: u32, rights: Rights) -> Invitation {
         let run = self.charter.run();
         let secret = Secret(Hash::of_value("volunteer's secret", &(&self.secret, run, name, serial)).0);
         let keys = self.charter.charter().clauses.rendezvous.then(|| RecordKeys::issue(&run, &self.secret, name));
-        Invitation::issue(run, &self.secret, secret, name.clone(), may_vote).with_record_keys(keys)
+        Invitation::issue(run, &self.secret, secret, name.clone(), rights).with_record_keys(keys)
     }
 
     /// Expels a volunteer.

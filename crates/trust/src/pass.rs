@@ -1,7 +1,7 @@
 //! The public proof that a peer key belongs to an invited volunteer.
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{PeerKey, Signature};
+use swarmstep_protocol::{Epoch, PeerKey, Signature};
 use swarmstep_tensor::Hash;
 
 use crate::charter::Run;
@@ -15,11 +15,37 @@ pub struct Volunteer {
     pub key: VolunteerKey,
     /// What people are shown.
     pub name: Name,
-    /// Whether their machines may become voters. If not, they train, serve and hold checkpoints all the same.
-    pub may_vote: bool,
+    /// What their machines may do.
+    pub rights: Rights,
+}
+
+/// What an invitation allows. The first two variants are how earlier releases encode whether it may vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rights {
+    /// Its machines never become voters, but train, serve and hold checkpoints all the same.
+    NoVote,
+    /// They may become voters. In an open run, this is what being trusted means.
+    Vote,
+    /// In an open run, they only train and pass chunks on. Nobody lets them in before the run has reached this epoch.
+    Stranger(Epoch),
 }
 
 impl Volunteer {
+    /// Whether their machines may become voters.
+    pub fn may_vote(&self) -> bool {
+        self.rights == Rights::Vote
+    }
+
+    /// If so, their word counts for nothing.
+    pub fn is_stranger(&self) -> bool {
+        matches!(self.rights, Rights::Stranger(_))
+    }
+
+    /// The epoch from which their invitation counts.
+    pub fn first_epoch(&self) -> Epoch {
+        if let Rights::Stranger(epoch) = self.rights { epoch } else { Epoch(0) }
+    }
+
     pub(crate) fn digest(&self, run: &Run) -> Hash {
         Hash::of_value("invitation", &(run, self))
     }

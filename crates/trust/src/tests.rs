@@ -1,7 +1,7 @@
 //! What each signature is good for, and what it is not.
 
 use proptest::prelude::*;
-use swarmstep_protocol::{Charter, Manifest, PeerKey, Samples, Signature, Signer, Staleness, Verifier};
+use swarmstep_protocol::{Charter, Epoch, Manifest, PeerKey, Samples, Signature, Signer, Staleness, Verifier};
 use swarmstep_tensor::{Codec, Hash, Model};
 
 use crate::door::{self, Answer, Knock, Progress, Rebuff};
@@ -102,9 +102,35 @@ fn a_fingerprint_is_signed_with_the_charter_and_a_charter_without_one_is_encoded
 #[test]
 fn a_volunteer_cannot_give_themselves_a_vote() {
     let real = pass(&ours().invite_without_vote(&"ada".parse().unwrap(), 0), 1);
-    assert!(!real.volunteer.may_vote && real.is_genuine(gate().run()));
-    let volunteer = Volunteer { may_vote: true, ..real.volunteer.clone() };
+    assert!(!real.volunteer.may_vote() && real.is_genuine(gate().run()));
+    let volunteer = Volunteer { rights: Rights::Vote, ..real.volunteer.clone() };
     assert!(!Pass { volunteer, ..real }.is_genuine(gate().run()));
+}
+
+#[test]
+fn a_stranger_can_neither_come_earlier_nor_pass_for_a_member() {
+    let real = pass(&ours().invite_stranger(&"ada".parse().unwrap(), 0, Epoch(70)), 1);
+    assert!(real.volunteer.first_epoch() == Epoch(70) && real.is_genuine(gate().run()));
+    for rights in [Rights::Stranger(Epoch(69)), Rights::NoVote, Rights::Vote] {
+        let volunteer = Volunteer { rights, ..real.volunteer.clone() };
+        assert!(!Pass { volunteer, ..real.clone() }.admits(gate().run(), &real.peer), "{rights:?}");
+    }
+}
+
+#[test]
+fn the_rights_of_earlier_releases_keep_their_bytes() {
+    assert_eq!(postcard::to_stdvec(&(Rights::NoVote, Rights::Vote)), postcard::to_stdvec(&(false, true)));
+}
+
+#[test]
+fn only_a_trusted_peer_is_believed_that_a_caller_is_early() {
+    let (name, pace) = ("ada".parse().unwrap(), door::Pace::default());
+    let told_by = |invitation: Invitation| {
+        let pass = pass(&invitation, 1);
+        Answer::Early(pass.clone(), pace).accept(&gate(), &pass.peer, &pass.volunteer.key)
+    };
+    assert_eq!(told_by(ours().invite(&name, 0)), Err(Rebuff::Early(pace)));
+    assert_eq!(told_by(ours().invite_stranger(&name, 0, Epoch(0))), Err(Rebuff::Stranger));
 }
 
 #[test]

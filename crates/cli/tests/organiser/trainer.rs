@@ -65,8 +65,13 @@ pub struct Training {
 impl Training {
     /// Joins with an invitation alone, and computes nothing yet.
     pub fn join(run: &Run, contact: &Helper) -> Self {
-        let invitation = find_invitation(run.path(&run.invite("trainer", contact)).to_str()).unwrap();
-        let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(run.path("trainer"), invitation) };
+        Self::start(run, "trainer", &run.invite("trainer", contact))
+    }
+
+    /// The same in a folder, with the invitation in a file.
+    pub fn start(run: &Run, folder: &str, file: &str) -> Self {
+        let invitation = find_invitation(run.path(file).to_str()).unwrap();
+        let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(run.path(folder), invitation) };
         let (last_epoch, seals) = (Arc::<AtomicU64>::default(), Arc::<Mutex<_>>::default());
         let gradient_chunks = read_charter(&run.path("office")).unwrap().unwrap().model.gradient_chunks() as usize;
         let ones = Ones { gradient_chunks, last_epoch: last_epoch.clone() };

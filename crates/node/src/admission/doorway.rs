@@ -117,6 +117,13 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
         Knock::Deliver(revocation) => admission.revoke(*revocation).map_err(|_| Denial::NotInvited),
         Knock::Ask(key) => admission.gate(|gate| gate.revocation_of(key)).map_or(Ok(()), |it| Err(Denial::Revoked(it))),
     };
+    if let (Ok(()), Knock::Enter(pass) | Knock::Charter(pass) | Knock::Directory(pass)) = (judged, &knock)
+        && let Some(pace) = admission.too_early(pass)
+    {
+        debug!(?peer, "refused: its invitation counts from epoch {}", pass.volunteer.first_epoch());
+        last_word(stream, admission.version(), Answer::Early(admission.pass.clone(), pace)).await?;
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
     let welcome = Answer::Welcome(admission.pass.clone());
     match (judged, knock) {
         (Err(denial), _) => {

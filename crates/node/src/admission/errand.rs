@@ -140,7 +140,8 @@ pub(crate) async fn has_revocation(
     }
 }
 
-/// Succeeds for a welcome from a member whom the notice does not expel, and who was not `revoked` before.
+/// Succeeds for a welcome from a member whom the notice does not expel, who was not `revoked` before, and who is
+/// no stranger.
 fn from_member(
     notice: &Notice,
     revoked: &[InvitationId],
@@ -151,7 +152,9 @@ fn from_member(
     notice.revocations().try_for_each(|revocation| gate.revoke(revocation).map(drop)).map_err(io::Error::other)?;
     match answer {
         Answer::Welcome(pass)
-            if gate.judge(listener, &pass).is_ok() && !revoked.contains(&invitation_id(pass.volunteer.key)) =>
+            if gate.judge(listener, &pass).is_ok()
+                && !pass.volunteer.is_stranger()
+                && !revoked.contains(&invitation_id(pass.volunteer.key)) =>
         {
             Ok(())
         }

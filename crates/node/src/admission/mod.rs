@@ -4,6 +4,7 @@ pub(crate) mod callers;
 mod directory;
 mod doorway;
 pub(crate) mod errand;
+mod pace;
 pub(crate) mod pool;
 mod wanted;
 mod wire;
@@ -12,9 +13,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use swarmstep_protocol::{InvitationId, Passes, PeerKey};
+use swarmstep_protocol::{Epoch, InvitationId, Passes, PeerKey, Time};
 use swarmstep_tensor::Hash;
-use swarmstep_trust::door::{self, Answer, Rebuff};
+use swarmstep_trust::door::{self, Answer, Pace, Rebuff};
 use swarmstep_trust::{
     Denial, Forged, Gate, Invitation, Pass, Revocation, Run, SignedCharter, Volunteer, VolunteerKey,
 };
@@ -23,6 +24,7 @@ use tracing::{info, warn};
 
 pub(crate) use self::directory::Directory;
 pub(crate) use self::doorway::Doorway;
+use self::pace::PaceMeter;
 use self::pool::{Pool, WhenFair};
 use self::wanted::Wanted;
 use crate::disk::{Dossier, FolderError};
@@ -71,6 +73,7 @@ struct State {
     has_new_passes: bool,
     wanted: Wanted,
     directory: Directory,
+    pace: PaceMeter,
     has_met_anybody: bool,
     /// What a member that this peer dialled speaks instead.
     other_version: Option<u32>,
@@ -100,13 +103,16 @@ impl Passes for Admission {
 
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
         let pass: Pass = postcard::from_bytes(pass).ok()?;
-        let is_good = pass.peer == *peer && pass.volunteer.may_vote && pass.is_genuine(&self.charter.run());
+        let is_good = pass.peer == *peer && pass.volunteer.may_vote() && pass.is_genuine(&self.charter.run());
         Some(invitation_id(pass.volunteer.key)).filter(|&id| is_good && !self.knows_revoked(id))
     }
 
     fn member(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
         let pass: Pass = postcard::from_bytes(pass).ok()?;
-        self.judge(peer, &pass).ok().map(|()| invitation_id(pass.volunteer.key))
+        self.judge(peer, &pass)
+            .ok()
+            .filter(|()| self.too_early(&pass).is_none())
+            .map(|()| invitation_id(pass.volunteer.key))
     }
 
     fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
@@ -149,6 +155,7 @@ impl Admission {
             unannounced: Vec::new(),
             wanted: Wanted::default(),
             directory: Directory::default(),
+            pace: PaceMeter::default(),
             has_met_anybody: false,
             other_version: None,
         };
@@ -211,6 +218,16 @@ impl Admission {
         self.state().gate.judge(peer, pass)
     }
 
+    /// The newest anchor is of this epoch.
+    pub(crate) fn reach(&self, now: Time, epoch: Epoch) {
+        self.state().pace.note(now, epoch);
+    }
+
+    /// How far the run has got, if that is not far enough for another peer's pass to count.
+    fn too_early(&self, pass: &Pass) -> Option<Pace> {
+        Some(self.state().pace.read()).filter(|pace| pace.epoch < pass.volunteer.first_epoch() && *pass != self.pass)
+    }
+
     /// Lets in the bearer of a pass that has been judged.
     fn enter(self: &Arc<Self>, pass: Pass) -> Presence {
         let (mut state, bearer) = (self.state(), (pass.peer, pass.volunteer.key));
@@ -221,7 +238,7 @@ impl Admission {
         }
         state.wanted.found(&pass.peer);
         state.has_new_passes |= state.gate.pass_of(&pass.peer) != Some(&pass);
-        state.with_votes.extend(pass.volunteer.may_vote.then_some(bearer));
+        state.with_votes.extend(pass.volunteer.may_vote().then_some(bearer));
         state.gate.remember(pass);
         let State { callers, gate, present, with_votes, .. } = &mut *state;
         if with_votes.len() > swarmstep_trust::MAX_ACQUAINTANCES {
@@ -237,6 +254,7 @@ impl Admission {
     fn on_answer(self: &Arc<Self>, listener: &PeerKey, version: u32, answer: Answer) -> Result<Presence, Rebuff> {
         let accepted = answer.accept(&self.state().gate, listener, &self.volunteer().key);
         match accepted {
+            Ok(pass) if self.too_early(&pass).is_some() => Err(Rebuff::Stranger),
             Ok(pass) if door::agree(self.version(), version).is_ok() => Ok(self.enter(pass)),
             Ok(Pass { volunteer: Volunteer { name, .. }, .. }) => {
                 let [ours, version] = [self.version(), version].map(|word| *door::range_of(word).end());

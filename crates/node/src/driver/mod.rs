@@ -312,6 +312,7 @@ impl Driver {
     fn watch(&mut self, now: Time) {
         let (ours, theirs) = (swarmstep_protocol::VERSION, self.peer.charter().version());
         self.admission.require(theirs);
+        self.admission.reach(now, self.peer.anchors().newest().head.epoch);
         let is_new_enough = (ours >= theirs).then_some(()).ok_or(JoinError::Version { ours, theirs }.into());
         if let Err(cause) = self.watcher.look(now, &self.peer).and(is_new_enough)
             && self.cause.is_none()

@@ -114,8 +114,10 @@ impl Network {
         // No volunteer has a second place before each has one, or one with many connections would hide all the others.
         // For the same reason strangers come last.
         let (volunteers, mut machines) = (self.admission.all_present(), HashMap::<_, usize>::new());
+        let is_stranger =
+            |key| self.admission.gate(|gate| gate.pass_of(&key).is_some_and(|it| it.volunteer.is_stranger()));
         let turn = |link: &Link| {
-            let address = link.hello?.address?;
+            let address = link.hello?.address.filter(|_| !is_stranger(link.key))?;
             let volunteer = volunteers.get(&link.key).copied();
             let turn = *machines.entry(volunteer).and_modify(|count| *count += 1).or_default();
             Some(((self.admission.is_stranger(&link.key), turn), address))

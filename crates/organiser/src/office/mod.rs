@@ -23,6 +23,7 @@
 mod amendments;
 mod deliveries;
 mod orders;
+mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -71,6 +72,23 @@ pub enum OfficeError {
          give --vote or --no-vote. If the folder was only moved, run `swarmstep claim` on it"
     )]
     VoteUnknown(Name),
+    #[error(
+        "\"{0}\" is trusted, and so would this invitation be. If it is for them, give --trusted. If it is for somebody else, \
+         choose another name"
+    )]
+    IsTrusted(Name),
+    #[error(
+        "\"{0}\" is a name from the stock, which is never trusted: give the person a name of their own, as in `swarmstep invite \
+         NAME --trusted`"
+    )]
+    StockName(Name),
+    #[error("this run takes no strangers: that needs `open = true` in its file when it is made")]
+    NotOpen,
+    #[error(
+        "this folder is a copy or is out of date, so it might sign invitations that have been handed out already. If it was only \
+         moved, run `swarmstep claim` on it"
+    )]
+    StockUnknown,
     #[error("line {line} of {file} makes no sense: correct it")]
     Line { file: PathBuf, line: usize },
     #[error("an invitation must say where the swarm is: give --peer HOST:PORT, or list some peers in {0}")]
@@ -203,6 +221,7 @@ impl Office {
     }
 
     /// The same for many, who may be told to have a vote or none. If one is refused, nobody is invited.
+    /// In an open run, nobody has one unless they are told so, even at a renewal.
     pub fn invite_all(
         &self,
         names: &[Name],
@@ -210,15 +229,22 @@ impl Office {
         peers: &[Place],
     ) -> Result<Vec<Invitation>, OfficeError> {
         let (standings, knows_all) = (self.standings()?, self.knows_all_volunteers()?);
+        let is_open = self.charter().charter().is_open();
         for name in names {
             match (standings.get(name).and_then(|standing| standing.invited), vote) {
+                (_, Some(true)) if is_open && stock::number_of(name).is_some() => {
+                    return Err(OfficeError::StockName(name.clone()));
+                }
+                (Some(Deed::Invited), None | Some(false)) if is_open => {
+                    return Err(OfficeError::IsTrusted(name.clone()));
+                }
                 (None, None) if !knows_all => return Err(OfficeError::VoteUnknown(name.clone())),
                 (Some(Deed::InvitedWithoutVote), Some(true)) => return Err(OfficeError::HasNoVote(name.clone())),
                 (Some(Deed::Invited), Some(false)) => return Err(OfficeError::HasVote(name.clone())),
                 _ => {}
             }
         }
-        self.issue(if vote == Some(false) { Deed::InvitedWithoutVote } else { Deed::Invited }, names, peers)
+        self.issue(if vote.unwrap_or(!is_open) { Deed::Invited } else { Deed::InvitedWithoutVote }, names, peers)
     }
 
     fn invite_as(&self, deed: Deed, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
