@@ -3,6 +3,7 @@
 mod costs;
 mod group;
 mod rendezvous;
+mod trusted;
 
 use std::io::{self, BufRead, IsTerminal, Write};
 use std::path::{Path, PathBuf};
@@ -37,6 +38,7 @@ impl Command {
         describe(&mut out, &founded)?;
         costs::describe(&mut out, &founded.charter, &founded.volunteers, founded.is_fine_tuning)?;
         group::advise(&mut out, founded.group)?;
+        trusted::advise(&mut out, &founded.charter, &founded.volunteers)?;
         advise(&mut out, &founded, &self.dir, self.peers.first())?;
         Ok(ExitCode::SUCCESS)
     }

@@ -10,6 +10,7 @@ mod init;
 pub mod office;
 mod recipe;
 mod replaced_job;
+mod trusted;
 mod worth;
 
 pub use choice::{
@@ -22,4 +23,5 @@ pub use group::Group;
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, JobChecker, JobPreparer, Recipe, RecipeError, prepare_jobs_with};
 pub use replaced_job::{Job, PartChecker, ReplaceError, check_job_parts_with};
+pub use trusted::trusted_machines;
 pub use worth::{Way, choose};

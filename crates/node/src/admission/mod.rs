@@ -184,7 +184,7 @@ impl Admission {
 
     /// Whether the run is open and this is the pass of a stranger, whose word counts for nothing.
     pub(crate) fn is_strangers(&self, pass: &Pass) -> bool {
-        self.charter.charter().is_open() && !pass.volunteer.may_vote
+        self.charter.charter().is_open() && !pass.volunteer.may_vote()
     }
 
     /// The same for a peer that has been let in.
