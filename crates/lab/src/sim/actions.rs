@@ -32,7 +32,7 @@ impl Shift<'_> {
         match action {
             Action::Send { to, .. } if to.id == process.id => return Err(Breach::Unsendable.into()),
             Action::Send { to, message, payload } => {
-                payload.iter().for_each(|chunk| process.carry(now, chunk));
+                payload.iter().for_each(|chunk| process.carry(now, charter, chunk));
                 self.send(to, Letter { message, payload })?;
             }
             Action::Compute { epoch, first_sample, state } => {

@@ -71,9 +71,9 @@ pub fn replay(charter: &Charter, steps: usize) -> Duration {
     Duration::from_secs_f64(charter.model.parameters() as f64 * value_ns / 1e9)
 }
 
-/// Sending a chunk, or receiving it.
-pub fn carry(chunk: &Payload) -> Duration {
-    Duration::from_nanos(CARRY_NS * chunk.bytes())
+/// Sending a chunk, or receiving it. Where replicas step, the other costs were fitted to wall times, which include that.
+pub fn carry(charter: &Charter, chunk: &Payload) -> Duration {
+    Duration::from_nanos(if charter.model.steps_at_owners() { CARRY_NS * chunk.bytes() } else { 0 })
 }
 
 fn encoding_s(format: Format, values: usize) -> f64 {

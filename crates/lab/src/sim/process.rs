@@ -277,8 +277,8 @@ impl Process {
     }
 
     /// Charges its cores for a chunk that it sends or receives.
-    pub fn carry(&mut self, now: Duration, chunk: &Payload) {
-        self.cores.yield_to_network(self.work_time(now), costs::carry(chunk));
+    pub fn carry(&mut self, now: Duration, charter: &Charter, chunk: &Payload) {
+        self.cores.yield_to_network(self.work_time(now), costs::carry(charter, chunk));
     }
 
     /// What this machine makes of a step that should give `state`. No two machines err alike.

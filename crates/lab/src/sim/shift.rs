@@ -135,7 +135,7 @@ impl Shift<'_> {
         }
         process.processor.on_event(now, &event);
         if let Event::Received { payload: Some(chunk), .. } = &event {
-            process.carry(now, chunk);
+            process.carry(now, self.commons.charter, chunk);
         }
         if let Event::Received { from, message: Message::Chunk(_, Label::Part(_)), payload: Some(part) } = &mut event
             && let Some(&liar) = self.commons.attackers.get(&from.key).filter(|_| !self.machine.has_attacked)
