@@ -80,6 +80,8 @@ The step's part grows from left to right, mostly since the runs get shorter and 
 
 ## What it costs
 
+It has since been made [twice as cheap](cheaper-arithmetic.md).
+
 | ns a value, the least of 100 to 300 timings on a busy core | encoding at 0.32 bits | 0.95 | 3.2 | adding a part of 0.32 | 0.95 |
 | --- | --- | --- | --- | --- | --- |
 | AVX-512: `factored`, `trellis` | 1.2, 2.8 | 1.8, 4.2 | 2.0, 6.0 | 0.33, 0.60 | 0.41, 0.77 |
