@@ -75,6 +75,9 @@ They were fitted on seeds 13 to 15. These are seeds 21 to 23, with the same deat
 The aim was 7%. In the third row the real run lost 73 shards' states and the simulated ones about 28, and its median epoch was 13.4 s against 12.0 to 13.1. Costs a twentieth to a quarter higher came within 5% there, but were up to 21% too slow in the first row.
 The last column had sums an eighth cheaper than they are charged now.
 
+**128 real peers then made 303 an hour at 8,192 samples, so the last column was a fifth too high.** That is one run of 33 epochs, with a tenth killed. A cable member's arithmetic fell from 6.5 core-seconds an epoch to 2.7, and a fibre owner's from 21.3 to 10.6.
+Not all of that is the code's: the step, which has not changed, fell from 2.3 to 1.3. Gathering took 7.5 s where the simulator has 5.6, although arithmetic cost less than it charges. So something else is missing from it, probably the limit of the network's thread.
+
 **Runs whose replicas step keep four cores, and no charge for the network,** since their costs are wall times of such peers. We first gave them the new machine too, and two tests of newcomers in `big_model.rs` failed. On 2.7 cores one took up to 193 s
 where promise 4 allows 188, on three seeds of five. With the network charged, the other met [LATE 14](bugs/late-14-first-answer-waits-for-a-seat.md) on three seeds of four, where it already did on one. So with AdamW at 400M that promise has no margin for a slower machine.
 
@@ -83,5 +86,5 @@ where promise 4 allows 188, on three seeds of five. With the network charged, th
 ## What stands in the way
 
 - **A fibre owner's network thread** is now its largest cost, at 13 core-seconds a GB on those machines, and the simulator does not cap it. Its profile is flat: a quarter in the kernel, a seventh each in QUIC, the protocol and allocation, of which a third is the lab's emulated link. It needs a second thread.
-- **A member will still take about 6 core-seconds there, and an owner about 20,** by the first table, where the aims were 2.5 and 8. Hashing the state is about two fifths of a step, and Muon is [near its floor](fast-arithmetic.md).
+- **With their networks a member still takes 4.5 core-seconds, and an owner 18,** where the aims were 2.5 and 8. Hashing the state is about two fifths of a step, and Muon is [near its floor](fast-arithmetic.md).
 - A sum is about 55 operations for 16 values, half of them the transforms', and takes 1.6 times what those need on a quiet core. Real gradients' factors add a third to two thirds, which neither the stand-in nor the simulator pays.
