@@ -54,4 +54,6 @@ Of 141 kinds of tiny model that `init` would take with one common config, 132 pa
 So the aim was missed in two runs of three. The noise is as large as the miss: at other times the plain loop with 4 rows made 4.01 and 2.36. Two things stand in the way. A batch may take one second, which here is two rows, and those cost 7% against four.
 And the only trainer waits 1.1 s in each epoch of 35 s. On a card one second has far more tokens.
 
-With Muon the same two cores also run the peer's share of the step. A development build made 2.45 rows a second against 4.01, with 15 s of that work in each epoch. A release build's run closed too few epochs to give a rate.
+In a fourth run the plain loop made 3.34, 3.32 and 3.65 with 2, 4 and 8 rows. The machine's load then rose from about 40 to 90, and `train` made 2.80 with AdamW, which is 77%, and 2.78 with Muon, over one epoch each. The load is the likely cause, but no plain run followed to show it.
+
+With Muon a development build made 2.45 against 4.01, since its step took 15 s of each epoch on the same cores. An earlier run of the release build with Muon closed too few epochs to give a rate.
