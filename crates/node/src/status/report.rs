@@ -407,7 +407,7 @@ impl fmt::Display for Warning {
             ),
             Self::Standstill { lacks_trainers: true } => f.write_str(
                 "no epoch has closed for over a minute, as no trainer is handing in sound batches: the run goes on when \
-                 one does",
+                 one does (in an open run, a trusted one)",
             ),
             Self::Standstill { lacks_trainers: false } => f.write_str(
                 "this epoch is taking far longer than those before it: see whether trainers have left, or links slowed",

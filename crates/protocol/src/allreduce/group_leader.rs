@@ -588,7 +588,12 @@ impl GroupLeader {
         let (mut first, mut extra) = (vec![(Duration::ZERO, self.samples_in(&arrived))], Vec::new());
         let (strangers, trusted_in) = (&self.strangers, self.first_trusted_in(cx));
         let under_way = self.offers.iter().filter(|(id, _)| !arrived.contains(id) && !self.excluded.contains(id));
-        for (_, (contributor, contribution)) in under_way {
+        for (id, (contributor, contribution)) in under_way {
+            // It waits only for a trusted contribution, which is cut by this forecast.
+            if strangers.has(id) && self.reducer.is_complete(*id) {
+                first.extend(trusted_in.map(|at| (at, contribution.samples())));
+                continue;
+            }
             let sending = |entry: &&Entry| entry.check_in.entry.offered.contains(contribution);
             let Some(entry) = self.entries.get(contributor).filter(sending) else { continue };
             let arrival = (entry.upload_left(cx), contribution.samples());

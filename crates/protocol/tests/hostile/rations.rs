@@ -117,6 +117,17 @@ fn nor_are_those_whose_uploads_are_always_about_to_end() {
 }
 
 #[test]
+fn what_strangers_have_delivered_is_in_the_forecast_before_any_trusted_peer_has_cut() {
+    let mut swarm = swarm(None);
+    STRANGERS.for_each(|stranger| swarm.set_trainer(stranger, Paced(BATCH_TIME / 4)));
+    lie(&mut swarm, STRANGERS, |it| {
+        (it["pace"], it["next_pace"], it["sending_for"]) = (json!(null), json!(null), json!(600_000))
+    });
+    let (closed, usual) = (closes(&mut swarm), usual(None));
+    assert!(closed > usual, "{closed} epochs for {usual}");
+}
+
+#[test]
 fn strangers_that_say_they_are_starved_hold_no_seal_for_long() {
     let mut swarm = swarm(None);
     lie(&mut swarm, LIARS, |check_in| check_in["entry"]["lag"] = json!("Starved"));
