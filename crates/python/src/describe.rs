@@ -82,7 +82,8 @@ fn group(group: &ParameterGroup) -> Option<Value> {
     Some(settings)
 }
 
-pub fn seal(model: &Model, seal: &Seal, saved: Option<Checkpoint>) -> String {
+pub fn seal(charter: &Charter, seal: &Seal, saved: Option<Checkpoint>) -> String {
+    let model = &charter.model;
     let mut owners = BTreeMap::<String, Vec<_>>::new();
     for voucher in seal.update.iter().flat_map(|update| &update.vouchers) {
         let spans = voucher.sums.iter().map(|&(at, _)| (at as usize * model.chunk_len(), model.gradient_chunk_len(at)));
@@ -95,7 +96,7 @@ pub fn seal(model: &Model, seal: &Seal, saved: Option<Checkpoint>) -> String {
         "parent": seal.parent.to_string(),
         "state": seal.state_root().to_string(),
         "contributions": seal.update.iter().flat_map(Update::contributions).map(contribution).collect::<Value>(),
-        "loss": seal.update.as_ref().and_then(Update::mean_loss),
+        "loss": seal.mean_loss(charter.is_open()),
         "owners": owners,
         "peers": seal.roster.0.len(),
         "saved": saved.map(|saved| saved.rank.epoch.0),

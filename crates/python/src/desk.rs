@@ -213,7 +213,7 @@ impl Observer for Clerk {
     fn adopt(&mut self, seal: &Seal, state: &[Chunk], assurance: Assurance) {
         let Desk { charter, keeps_parameters, .. } = &*self.0;
         let (text, parameters) = (
-            describe::seal(&charter.model, seal, assurance.saved),
+            describe::seal(charter, seal, assurance.saved),
             keeps_parameters.then(|| Plane::parameters(&charter.model, state)),
         );
         let (extra_bytes, bound) = match keeps_parameters {

@@ -340,7 +340,7 @@ impl PyNode {
 
     /// The mean weight of a sample in the turn's epoch, among the weighted contributions, if another peer has one.
     fn weight_per_sample(&self, turn: &Turn) -> Option<f64> {
-        let contributions = turn.seal.update.iter().flat_map(Update::contributions);
+        let contributions = turn.seal.believed(self.life.desk.charter.is_open());
         let weighted = contributions.filter(|one| one.weight.is_some_and(|weight| weight.get() > 0.0));
         let (mut weight, mut samples, mut has_others) = (0.0, 0.0, false);
         for one in weighted {

@@ -120,7 +120,7 @@ impl Narrator {
                 "Others can dial this peer at {address}. It sums and serves for them only while no peer without a \
                  monthly cap can."
             ),
-            Some(address) => format!("Others can dial this peer at {address}, so it sums and serves for them too."),
+            Some(address) => format!("Others can dial this peer at {address}, so it helps to carry their traffic too."),
             None if status.trains => "Others cannot dial this peer. It trains all the same.".into(),
             None => "Others cannot dial this peer, so it can help very little: forward its port on your router.".into(),
         })

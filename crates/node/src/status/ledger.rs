@@ -122,7 +122,14 @@ impl Ledger {
     }
 
     /// Takes the next seal of the peer's history. One that it has had before, as after a restart, changes nothing.
-    pub(super) fn enter(&mut self, anchor: &AnchorBody, seal: &Seal, duration: Option<Duration>, measures: Measures) {
+    pub(super) fn enter(
+        &mut self,
+        anchor: &AnchorBody,
+        seal: &Seal,
+        is_open: bool,
+        duration: Option<Duration>,
+        measures: Measures,
+    ) {
         if self.has_had(seal.rank()) {
             return;
         }
@@ -134,7 +141,7 @@ impl Ledger {
                 *shares.entry(contribution.contributor).or_default() += contribution.samples().0;
             }
             let record = EpochRecord {
-                loss: update.mean_loss().map(f64::from),
+                loss: seal.mean_loss(is_open).map(f64::from),
                 duration_s: duration.map(|duration| duration.as_secs_f64()),
                 peers: seal.roster.0.len() as u32,
                 ..EpochRecord::default()

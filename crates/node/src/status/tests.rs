@@ -89,13 +89,13 @@ fn epochs_before_a_long_gap_are_not_counted_until_its_seals_show_whether_they_we
         let anchor = AnchorBody::genesis(&charter());
         let floor = rank(&own, 2);
         enter(&mut ledger, &own, 1..=7, ME);
-        ledger.enter(&anchor, &seal(8, &own, |body| body.floor = floor), None, Default::default());
+        ledger.enter(&anchor, &seal(8, &own, |body| body.floor = floor), false, None, Default::default());
         let mut winners = vec![seal(parting + 1, &winners_at(parting + 1, &own, parting), |_| {})];
         for epoch in parting + 2..=30 {
             let parent = winners[winners.len() - 1].hash();
             winners.push(seal(epoch, &winners_at(epoch, &own, parting), |it| (it.parent, it.floor) = (parent, floor)));
         }
-        ledger.enter(&anchor, &winners.pop().unwrap(), None, Default::default());
+        ledger.enter(&anchor, &winners.pop().unwrap(), false, None, Default::default());
         let mut ledger: Ledger = postcard::from_bytes(&postcard::to_stdvec(&ledger).unwrap()).unwrap();
         let status = ledger.status();
         assert_eq!((status.samples_counted, status.warnings), (20, vec![Warning::Unproved { epochs: 5 }]));

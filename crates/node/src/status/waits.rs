@@ -260,7 +260,7 @@ impl fmt::Display for Wait {
             ),
             Self::Seat => f.write_str(
                 "waiting for a seat in the next round: after a start, this peer tells no epoch until a quorum has \
-                 confirmed a round that lists it",
+                 confirmed a round that lists it. In an open run, an invitation without a vote seats only one machine",
             ),
             Self::Votes => write!(
                 f,

@@ -199,7 +199,13 @@ impl Watcher {
                 time: self.rhythm.time_of(seal.hash()),
             };
             let ledger = Arc::make_mut(&mut self.ledger);
-            ledger.enter(peer.anchors().newest(), seal, self.rhythm.duration_of(seal.hash()), measures);
+            ledger.enter(
+                peer.anchors().newest(),
+                seal,
+                peer.charter().is_open(),
+                self.rhythm.duration_of(seal.hash()),
+                measures,
+            );
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
             // This asks around for those who only help, so that they count as seen.
             seal.roster.0.iter().for_each(|member| _ = admission.volunteer_of(&member.info.contact.id.key));

@@ -66,7 +66,7 @@ fn a_seal_carries_its_weights_in_both_forms_and_weighs_its_loss_by_them() {
     let whole: UncheckedSeal = postcard::from_bytes(&postcard::to_stdvec(&seal.unchecked()).unwrap()).unwrap();
     let packed: PackedSeal = postcard::from_bytes(&postcard::to_stdvec(&seal.packed(None)).unwrap()).unwrap();
     assert_eq!([whole.proposal.hash(), packed.unpack(None).unwrap().proposal.hash()], [seal.hash(); 2]);
-    assert_eq!(seal.update.as_ref().unwrap().mean_loss(), Some(4.0));
+    assert_eq!(seal.mean_loss(false), Some(4.0));
     assert_eq!([whole.proposal.folder_format(), genesis.unchecked().proposal.folder_format()], [5, 3]);
 }
 

@@ -194,6 +194,16 @@ fn a_strangers_weight_follows_from_its_rows() {
 }
 
 #[test]
+fn a_strangers_loss_and_weight_say_nothing_of_the_run() {
+    let mut swarm = swarm(None);
+    assert!(seals(&mut swarm, 3, RECOVERY));
+    let tip = swarm.peer(0).snapshot().tip;
+    let has_strangers =
+        |is_open| tip.believed(is_open).any(|it| STRANGERS.into_iter().any(|at| it.contributor == id(at).key));
+    assert!(has_strangers(false) && !has_strangers(true) && tip.believed(true).next().is_some());
+}
+
+#[test]
 fn a_strangers_huge_parts_count_for_twice_an_honest_peers_at_most() {
     let (mut swarm, means) = (swarm(None), Rc::new(RefCell::new(Vec::new())));
     let honest = (newest(&swarm) + 1) as f32;

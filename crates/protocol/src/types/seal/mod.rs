@@ -9,6 +9,7 @@ mod foldable;
 mod leases;
 mod packed;
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
@@ -52,11 +53,6 @@ impl Update {
     /// Every contribution that counts.
     pub fn contributions(&self) -> impl Iterator<Item = &Contribution> {
         self.groups.iter().flatten()
-    }
-
-    /// The weighted mean loss of its batches, as far as their trainers reported one.
-    pub fn mean_loss(&self) -> Option<f32> {
-        Loss::mean(self.contributions().map(|contribution| (contribution.loss, contribution.weight()))).map(Loss::get)
     }
 
     /// Checks its evidence and its samples, and gives its chunks.
@@ -510,6 +506,19 @@ impl Deref for Seal {
 }
 
 impl Seal {
+    /// The contributions whose losses and weights say something of the run: if that `is_open`, only trusted members'.
+    pub fn believed(&self, is_open: bool) -> impl Iterator<Item = &Contribution> {
+        let trusted = self.roster.0.iter().filter(|member| is_open && !member.info.is_stranger());
+        let trusted = BTreeSet::from_iter(trusted.map(|member| member.info.contact.id.key));
+        let all = self.update.iter().flat_map(Update::contributions);
+        all.filter(move |contribution| !is_open || trusted.contains(&contribution.contributor))
+    }
+
+    /// The weighted mean loss of the [`believed`](Self::believed) batches, as far as their trainers reported one.
+    pub fn mean_loss(&self, is_open: bool) -> Option<f32> {
+        Loss::mean(self.believed(is_open).map(|contribution| (contribution.loss, contribution.weight()))).map(Loss::get)
+    }
+
     /// The seal of epoch 0, which follows from the charter alone. Its roster is empty.
     pub fn genesis(charter: &Charter) -> Self {
         let proposal = UncheckedProposal::new(Body {
