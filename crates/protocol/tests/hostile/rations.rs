@@ -194,6 +194,23 @@ fn a_strangers_weight_follows_from_its_rows() {
 }
 
 #[test]
+fn a_stranger_counts_again_after_all_its_rows_were_in_batches_that_were_too_large() {
+    struct Greedy<T>(T);
+    impl<T: Trainer> Trainer for Greedy<T> {
+        fn compute(&mut self, peer: &Peer, tag: Epoch, first: u64) -> (Duration, Computed) {
+            let ids = (0..if tag.0 < 30 { 100 } else { 1 }).flat_map(|_| self.0.compute(peer, tag, first).1.ids);
+            (BATCH_TIME, Computed { ids: ids.collect(), ..Computed::default() })
+        }
+    }
+    let charter = Charter { rows: Some(80 * TARGET), target: Samples(TARGET), ..open_charter() };
+    let mut swarm = swarm_of(charter.clone());
+    swarm.set_trainer(LIARS.start, Greedy(loader(&charter, 99, BATCH_TIME)));
+    assert!(seals(&mut swarm, 50, 2 * SPAN));
+    let epochs = Vec::from_iter(sealed_by(&swarm, LIARS.start).map(|it| it.epoch.0).filter(|&epoch| epoch >= 30));
+    assert!(epochs.len() >= 15, "it counts in {epochs:?}");
+}
+
+#[test]
 fn a_strangers_loss_and_weight_say_nothing_of_the_run() {
     let mut swarm = swarm(None);
     assert!(seals(&mut swarm, 3, RECOVERY));

@@ -82,6 +82,13 @@ impl Leased {
             *drawn = self.unused.get(pass).map(|unused| &*drawn & unused).unwrap_or_default();
             (1..=MOST_DRAWN).contains(&drawn.len())
         });
+        // A stranger may use no rows but its own, and is dealt no more while it has those. So it gives none of them up.
+        if seat.is_some_and(|seat| roster.0[seat.0 as usize].info.is_stranger()) && self.next_own().is_none() {
+            let unsealed =
+                RangeSet::from_iter(self.unsealed.iter().map(|(_, ids)| ids.clone()).filter(|ids| !ids.is_empty()));
+            self.drawn.values_mut().for_each(|drawn| *drawn = &*drawn & &unsealed);
+            (self.tries, self.next_own) = Default::default();
+        }
         let open = || self.unused.range(..=leases.pass()).map(|(_, unused)| unused);
         self.tries.retain(|first, _| open().any(|unused| unused.contains(first)));
         // One that walked on behind another would lose every contribution to it.
