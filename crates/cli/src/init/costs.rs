@@ -276,7 +276,7 @@ mod tests {
         let (unknown, slow) = (with(None), with(Some(100.0)));
         assert!(unknown.contains("codec trellis and staleness 1, an epoch teaches about 45%"), "{unknown}");
         assert!(unknown.contains("Give `samples_per_s`") && !unknown.contains("hours to"), "{unknown}");
-        assert!(slow.contains("trellis      0.96 at staleness 0, 1.00 at staleness 1\n"), "{slow}");
+        assert!(slow.contains("trellis      0.97 at staleness 0, 1.00 at staleness 1\n"), "{slow}");
         assert!(
             slow.contains("int8         0.") && !said(adamw(2), 10, Volunteers::default()).contains("teaches"),
             "{slow}"

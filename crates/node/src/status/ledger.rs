@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Deserializer, Serialize};
 use swarmstep_protocol::{
     AnchorBody, Charter, Checkpoint, Epoch, HOLDERS_TO_SAVE, KnownFloor, Lineage, PeerKey, Rank, Seal, Unproved,
+    Weights,
 };
 use swarmstep_tensor::Stage;
 use swarmstep_trust::Name;
@@ -72,6 +73,9 @@ pub(crate) struct Ledger {
     /// All the checkpoints that it has known to be saved, in that order. An order may go back to any of them.
     #[serde(deserialize_with = "or_default")]
     ever_saved: Arc<VecDeque<Checkpoint>>,
+    /// The data sets' weights, and the epoch after which they have been so. Losses on other data cannot be compared.
+    #[serde(deserialize_with = "or_default")]
+    mixed: Option<(Weights, u64)>,
 }
 
 /// An earlier version's ledger ends before such a field.
@@ -118,6 +122,7 @@ impl Ledger {
             floor: KnownFloor::default(),
             unproved: Unproved::default(),
             ever_saved: Arc::default(),
+            mixed: None,
         }
     }
 
@@ -149,6 +154,7 @@ impl Ledger {
             (record, shares)
         });
         self.advance(seal.rank(), &seal.lineage, update);
+        seal.eras.leases.iter().for_each(|leases| self.mix(leases.weights(), seal.epoch.0));
         self.curves.measures.insert(seal.epoch.0, measures);
         let unproved = self.unproved.ranks().map(|rank| rank.epoch.0);
         self.curves.keep_measures_of(&self.history().map(|record| record.epoch).chain(unproved).collect());
@@ -156,6 +162,16 @@ impl Ledger {
         for (saved, holders) in self.checkpoints.iter_mut().filter(|(it, _)| it.rank.closed + 1 < seal.closed) {
             let holding = seal.roster.0.iter().filter(|member| member.info.checkpoints.contains(saved));
             *holders = holding.map(|member| member.info.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
+        }
+    }
+
+    /// Takes the data sets' weights after this epoch.
+    pub(super) fn mix(&mut self, weights: Weights, epoch: u64) {
+        match self.mixed {
+            Some((before, _)) if before == weights => {}
+            // At staleness 1 the next epoch has rows that were drawn before.
+            Some(_) => self.mixed = Some((weights, epoch + 1)),
+            None => self.mixed = Some((weights, 0)),
         }
     }
 
@@ -408,7 +424,8 @@ impl Ledger {
             holders,
         };
         let losses = self.recent.iter().filter_map(|Entry { record, .. }| Some((record.epoch, record.loss?)));
-        let spike = spike::find(losses, self.stored.iter().copied());
+        let mixed_after = self.mixed.map_or(0, |(_, epoch)| epoch);
+        let spike = spike::find(losses.filter(|&(epoch, _)| epoch > mixed_after), self.stored.iter().copied());
         let unproved = self.unproved.ranks().count() as u64;
         Status {
             run: self.run.clone(),

@@ -74,6 +74,19 @@ fn the_samples_of_a_discarded_branch_are_taken_back() {
     assert_eq!(status.samples_counted, 30);
 }
 
+#[test]
+fn a_loss_that_rises_with_a_new_mixture_of_data_is_no_spike() {
+    for (is_mixed_anew, warnings) in [(false, 1), (true, 0)] {
+        let (mut ledger, trunk) = begin();
+        for epoch in 1..=60 {
+            let record = EpochRecord { loss: Some(if epoch > 30 { 3.0 } else { 2.0 }), ..EpochRecord::default() };
+            ledger.advance(rank(&trunk, epoch), &trunk, Some((record, [(ME, 10)].into())));
+            ledger.mix([1, u16::from(is_mixed_anew && epoch >= 30), 0, 0, 0, 0, 0, 0], epoch);
+        }
+        assert_eq!(ledger.status().warnings.len(), warnings);
+    }
+}
+
 /// The winners have left the peer's branch after this epoch, and have since changed view at every epoch up to 30.
 fn winners_at(epoch: u64, own: &Lineage, parting: u64) -> Lineage {
     // As trimmed to a head, a lineage has only the newest sixteen.

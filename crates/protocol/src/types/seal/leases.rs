@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{Course, Update};
 use crate::types::bounded;
 use crate::types::charter::mixture::MAX_ROWS;
-use crate::types::charter::{Charter, MAX_DATA_SETS, Mixture};
+use crate::types::charter::{Charter, MAX_DATA_SETS, Mixture, Weights};
 use crate::types::ids::{PeerKey, Samples, Seat};
 use crate::types::roster::{MAX_ROSTER, Roster};
 
@@ -108,6 +108,11 @@ pub(crate) struct SetLeases {
 }
 
 impl Leases {
+    /// The data sets' weights in the next epoch.
+    pub fn weights(&self) -> Weights {
+        self.terms.data_sets().weights
+    }
+
     /// Those of a seal with this update and roster, given its parent's with that one's roster.
     pub(crate) fn next(
         terms: LeaseTerms,
