@@ -7,7 +7,7 @@ import safetensors.torch
 import torch
 from transformers import AutoModelForCausalLM, LlamaConfig, LlamaForCausalLM
 
-GUIDE = Path(__file__).resolve().parents[2] / "docs/jobs.md"
+GUIDE = Path(__file__).resolve().parents[2] / "docs/publishing.md"
 
 
 def test_an_export_is_not_rounded_to_the_type_in_which_its_model_was_published(tmp_path, monkeypatch):

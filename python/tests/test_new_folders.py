@@ -15,17 +15,21 @@ pytestmark = pytest.mark.skipif(not shutil.which("strace"), reason="it needs str
 def unsynced(home: Path, *words: object) -> set[Path]:
     """Runs a command that makes `usb/new` in `home`. Gives which of these two and the files there are not synced."""
     trace, new = home / "trace", home.resolve() / "usb/new"
-    strace = ["strace", "-fzy", "--trace=/^(fsync|fdatasync|mkdir.*)$", "-o", trace]
+    strace = ["strace", "-fzy", "--trace=/^(fsync|fdatasync|mkdir.*|rename.*)$", "-o", trace]
     done = subprocess.run([*strace, COMMAND, *map(str, words)], cwd=home, capture_output=True, timeout=PATIENCE_S)
     assert new.is_dir(), done.stderr
-    names, files = set(), {file for file in new.iterdir() if file.is_file()}
+    names, on_disk, files = set(), set(), {file for file in new.iterdir() if file.is_file()}
     for call in trace.read_text().splitlines():
         if made := re.search(r'mkdir\w*\(.*"(.*)"', call):
             names.add(home.resolve() / made[1])
+        elif moved := re.search(r'rename\w*\(.*"(.*)", .*"(.*)"', call):
+            before, after = (home.resolve() / it for it in moved.groups())
+            names.add(after)
+            on_disk = on_disk | {after} if before in on_disk else on_disk - {after}
         elif synced := re.search(r"sync\(\d+<(.*?)>", call):
             names = {name for name in names if name.parent != Path(synced[1])}
-            files.discard(Path(synced[1]))
-    return names & {new, new.parent} | files
+            on_disk.add(Path(synced[1]))
+    return names & {new, new.parent, *files} | files - on_disk
 
 
 @pytest.mark.parametrize("words", ["export usb/new --follow --dir=nowhere", "rollback --to=1 --force --spare=usb/new"])
