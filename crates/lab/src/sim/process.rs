@@ -209,6 +209,13 @@ impl Process {
                     costs::step(charter),
                 )
             }
+            Work::RehearseBands { state, update, number, ref charter } => {
+                // Chunks that no draft has named may be anything. After a failure the whole step is taken, and audited.
+                let next = audit::carry(charter, &Vec::from_iter(state.iter().cloned().map(Some)), &update, number);
+                let hollow = |next: Vec<Payload>| next.iter().map(|chunk| Payload::hollow(chunk.hash())).collect();
+                let share = update.iter().flatten().count() as f64 / update.len() as f64;
+                (next.ok().map(|next| hollow(self.as_computed(job, next))), costs::step(charter).mul_f64(share))
+            }
             Work::Carry { state, update, number, ref charter } => {
                 (Some(self.as_computed(job, audit::carry(charter, &state, &update, number)?)), costs::step(charter))
             }

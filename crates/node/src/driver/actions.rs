@@ -127,6 +127,9 @@ impl Driver {
             Work::Rehearse { state, update, number, charter } => {
                 self.step(job, Manner::Rehearse, all(&state), all(&update), (number, charter))
             }
+            Work::RehearseBands { state, update, number, charter } => {
+                self.step(job, Manner::Rehearse, all(&state), update, (number, charter))
+            }
             Work::Carry { state, update, number, charter } => {
                 self.step(job, Manner::Carry, state, update, (number, charter))
             }

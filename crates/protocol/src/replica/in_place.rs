@@ -47,10 +47,8 @@ impl Replica {
     pub(super) fn carry_held(&mut self, cx: &mut Context, exchange: &mut Exchange, to: Seal) {
         let Some(update) = to.update_root().and_then(|root| exchange.whole(root)).cloned() else { return };
         // A rehearsal still reads the state.
-        let Some(Held { seal, state, .. }) = self.held.take_if(|_| self.step.iter().all(|step| !step.is_running()))
-        else {
-            return;
-        };
+        let is_read = self.step.iter().any(|it| it.is_running()) || self.foresight.iter().any(|it| it.is_running());
+        let Some(Held { seal, state, .. }) = self.held.take_if(|_| !is_read) else { return };
         exchange.withdraw(seal.state_root());
         let applied = Some(Manifest::of(&update).root());
         let [state, update] = [state, update].map(|chunks| chunks.iter().cloned().map(Some).collect());

@@ -4,6 +4,7 @@
 //! as the mark allows (promise 1). Until then all of this is private.
 
 mod fetch;
+mod foresight;
 pub(crate) mod high_water_mark;
 mod in_place;
 #[cfg(test)]
@@ -20,6 +21,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 pub(crate) use self::fetch::{is_in_reach, reach};
+use self::foresight::Foresight;
 use self::high_water_mark::Mark;
 use self::in_place::Carry;
 use self::origin::Origin;
@@ -91,6 +93,7 @@ pub(crate) struct Replica {
     has_arrived: bool,
     logged: Option<Hash>,
     step: Option<Step>,
+    foresight: Option<Foresight>,
     carry: Option<Carry>,
     /// The seal of the state that a step has used up, until another is held.
     spent: Option<Seal>,
@@ -130,6 +133,7 @@ impl Replica {
             has_arrived: false,
             logged: None,
             step: None,
+            foresight: None,
             carry: None,
             spent: None,
             shelved: false,
@@ -303,6 +307,7 @@ impl Replica {
             carry.output = Some(output.unwrap_or_default().to_vec());
         }
         self.step.iter_mut().for_each(|step| step.on_finished(job, output));
+        self.foresight.iter_mut().for_each(|foresight| foresight.on_finished(job, output));
     }
 
     /// Moves the state toward the tip. `rehearse` is a step to take in private if the tip is reached.

@@ -4,11 +4,12 @@
 //! three or more deciders, or twice by a sole one. A result counts only in the round for which it was computed, so a
 //! wrong one does not outlast that round.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-use super::{Replica, Step};
+use super::{Foresight, Replica, Step};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::ids::RoundId;
@@ -80,6 +81,16 @@ impl Replica {
         step.is_some_and(|step| matches!(step.result, Some(None)) && step.check == Check::Passed)
     }
 
+    /// Begins that step with the part of an `update` that has come, if the state that is held is the round's `parent`.
+    pub fn foresee(&mut self, cx: &mut Context, exchange: &Exchange, (parent, round): (&Seal, RoundId), update: Hash) {
+        let Some(held) = self.held.as_ref().filter(|held| held.seal.hash() == parent.hash()) else { return };
+        self.foresight.take_if(|it| !it.is_for(held, round) && !it.is_running());
+        let foresight = self.foresight.get_or_insert_with(|| Foresight::new(cx, held, round));
+        if foresight.is_for(held, round) {
+            foresight.advance(cx, held, exchange, update);
+        }
+    }
+
     /// Takes the step from the state that is held, which is the parent of the round.
     pub(super) fn rehearse(&mut self, cx: &mut Context, exchange: &Exchange, wanted: Rehearsal) {
         self.step.iter_mut().for_each(|step| step.compare(cx));
@@ -89,6 +100,21 @@ impl Replica {
         };
         self.step.take_if(|step| !step.is_running() && is_useless(step));
         if self.step.is_some() {
+            return;
+        }
+        if let (Some(held), Some(update)) = (&self.held, exchange.whole(wanted.update))
+            && let Some(foresight) = self.foresight.as_mut().filter(|it| it.is_for(held, wanted.round))
+            && !(foresight.has_failed() || wanted.twice)
+        {
+            self.step = foresight.finish(cx, held, update).map(|(job, state)| Step {
+                from: held.seal.hash(),
+                update: wanted.update,
+                job,
+                applied: Manifest::of(update).root(),
+                result: Some(Some((state, Arc::default()))),
+                round: Some(wanted.round),
+                check: Check::Passed,
+            });
             return;
         }
         self.begin_step(cx, exchange, wanted.update);

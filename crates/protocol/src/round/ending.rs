@@ -1,5 +1,7 @@
 //! How a round ends at a decider: it votes, and if it leads the swarm's key it acts on the [`decision`].
 
+use swarmstep_tensor::Hash;
+
 use super::restart::Restart;
 use super::{Outcome, Round, Status};
 use crate::commit::checkers::Verdict;
@@ -25,6 +27,14 @@ impl Round {
         let update =
             pending.into_iter().chain(draft).find(|&root| exchange.has_sound_update(cx, &self.parent, root))?;
         Some(Rehearsal { round: self.plan.id, update, twice: self.decider.is_some() && self.plan.deciders.len() == 1 })
+    }
+
+    /// The update with which this peer, as one of several deciders, may begin that step before it has all of it.
+    pub fn to_foresee(&self, cx: &Context, exchange: &Exchange) -> Option<Hash> {
+        if !(cx.is_heavy() && self.decider.is_some() && self.plan.deciders.len() > 1) {
+            return None;
+        }
+        self.draft.as_ref().map(|(root, _)| *root).or(self.preview.and(exchange.preview_root()))
     }
 
     /// As a checker, says what the draft leads to, or else how far it is from knowing that.

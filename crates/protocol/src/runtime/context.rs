@@ -407,7 +407,9 @@ impl Context {
             Work::Sum { .. } | Work::Measure { .. } | Work::Optimize { .. } => {
                 _ = self.sums.running.insert(JobId(self.jobs), self.now)
             }
-            Work::Step { .. } | Work::Rehearse { .. } => _ = self.steps.running.insert(JobId(self.jobs), self.now),
+            Work::Step { .. } | Work::Rehearse { .. } | Work::RehearseBands { .. } => {
+                _ = self.steps.running.insert(JobId(self.jobs), self.now)
+            }
             _ => {}
         }
         self.act(Action::Run(JobId(self.jobs), work));

@@ -189,6 +189,17 @@ pub enum Work {
         /// With the settings of its epoch.
         charter: Arc<Charter>,
     },
+    /// The same for the bands whose chunks of a keepers' step are there. The others' chunks have the default hash.
+    RehearseBands {
+        /// The state before.
+        state: Arc<[Payload]>,
+        /// It has not been checked, and the job may fail for that.
+        update: Vec<Option<Payload>>,
+        /// How many epochs are closed once this step is taken.
+        number: u64,
+        /// With the settings of its epoch.
+        charter: Arc<Charter>,
+    },
     /// The same as `Step`, but in the memory of the state before, of which any chunks may be missing. Gives a hollow
     /// chunk of the default hash in place of each that is in a band with a missing one. Whatever still has a handle
     /// on the state before finds it [shelved](Action::Shelve).

@@ -36,6 +36,10 @@ impl Exchange {
         (root, before != Some(root))
     }
 
+    pub fn preview_root(&self) -> Option<Hash> {
+        self.preview.map(|preview| preview.root)
+    }
+
     /// Gives a draft, which has just been wanted, the chunks of the preview that it names: those that are here, and those
     /// that are still to come.
     pub fn take_from_preview(&mut self, cx: &Context, draft: Hash) {
