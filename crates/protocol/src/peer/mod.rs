@@ -510,28 +510,13 @@ impl Peer {
     fn upload_time(&self, round: &Round, format: Option<Format>, is_late: bool) -> Duration {
         let bytes = self.cx.charter.upload_bytes(format) + self.training.bytes_set_aside()[0];
         let sending = round.time_to_upload(&self.uplink, bytes, is_late);
-        let time = self.with_margin(round, format, sending);
-        self.within_window(round, (format, bytes), time, round.windows()[0]) + round.backlog(&self.cx, &self.uplink)
+        self.with_margin(round, format, sending) + round.backlog(&self.cx, &self.uplink)
     }
 
     /// The same for its first contribution to the next epoch.
     fn next_upload_time(&self, round: &Round, format: Option<Format>) -> Duration {
         let bytes = self.cx.charter.upload_bytes(format) + self.training.bytes_set_aside()[1];
-        let time = self.with_margin(round, format, round.next_time_to_upload(&self.uplink, bytes));
-        self.within_window(round, (format, bytes), time, round.windows()[1])
-    }
-
-    /// A quick upload begins early, for the sums' sake. If that `time` were over the `window`, the forecast would put the
-    /// close off for it, and slower peers would fill the gap.
-    fn within_window(
-        &self,
-        round: &Round,
-        (format, bytes): (Option<Format>, u64),
-        time: Duration,
-        window: Option<Duration>,
-    ) -> Duration {
-        let least = || self.with_margin(round, format, round.time_to_upload(&self.uplink, bytes, true));
-        window.map_or(time, |window| time.min(window.max(least())))
+        self.with_margin(round, format, round.next_time_to_upload(&self.uplink, bytes))
     }
 
     fn with_margin(&self, round: &Round, format: Option<Format>, sending: Duration) -> Duration {

@@ -266,12 +266,6 @@ impl Round {
         time(&self.timetable, self.past.dropouts.churn, uplink, bytes)
     }
 
-    /// The planned windows of this epoch and the next, where groups' sums need a head start on their way to the keepers.
-    pub fn windows(&self) -> [Option<Duration>; 2] {
-        let schedules = [self.timetable.schedule, self.next_schedule()];
-        schedules.map(|schedule| Some(schedule.filter(|_| self.plan.groups.len() > 1)?.window.get()))
-    }
-
     /// See [`Timetable::next_time_for`].
     pub fn next_time_to_upload(&self, uplink: &Uplink, bytes: u64) -> Duration {
         self.timetable.next_time_for(self.past.dropouts.churn, uplink, bytes)
