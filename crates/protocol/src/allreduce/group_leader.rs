@@ -36,6 +36,8 @@ use crate::wire::message::{
 };
 use crate::wire::note::{Note, Refusal};
 
+/// The part of its capacity that a leader or a decider has for sums. Most real owners that fell behind were leaders.
+const LEFT_BESIDE_A_ROLE: f64 = 0.7;
 const MAX_COMPLAINTS: usize = 64;
 /// An owner that cannot feed the second round for this long is replaced, as the fault may be its own.
 const FEEDING_PATIENCE: Duration = ms(6000);
@@ -279,7 +281,11 @@ impl GroupLeader {
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_barren(|seat| word.ask.exclude.contains(&Hash(plan.contact(seat).id.key.0)));
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
-        let limit = |seat, uplink| word.shrinkage.map_or(uplink, |it| plan.info(seat).capacity.limit(uplink, it));
+        let limit = |seat, uplink| {
+            let has_role = plan.contact(seat).id == cx.me.id || plan.deciders.contains(&seat);
+            let left = if has_role { LEFT_BESIDE_A_ROLE } else { 1.0 };
+            word.shrinkage.map_or(uplink, |it| plan.info(seat).capacity.limit(uplink, it * left))
+        };
         for failing in self.reducer.staff_limited(cx, candidates, limit) {
             cx.note(Note::Replaced { second_round: false, failing });
         }

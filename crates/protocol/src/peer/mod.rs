@@ -432,11 +432,6 @@ impl Peer {
         }
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));
         self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
-        if let Some(round) = self.round.as_ref().filter(|_| rehearse.is_none() && !self.keeper.is_stepping())
-            && let Some(update) = round.to_foresee(&self.cx, &self.exchange)
-        {
-            self.replica.foresee(&mut self.cx, &self.exchange, (&round.parent, round.plan.id), update);
-        }
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));
         let closing =
             self.round.as_ref().is_some_and(|round| round.outlook(self.cx.now).within() == Some(Duration::ZERO));
@@ -448,6 +443,12 @@ impl Peer {
             Some(Outcome::Sealed(seal)) => self.publish(seal),
             Some(Outcome::Regroup(roster)) => self.start_view(roster, true),
             None => {}
+        }
+        // Its own shards go first, since the draft waits for them.
+        if let Some(round) = self.round.as_ref().filter(|_| rehearse.is_none() && !self.keeper.is_stepping())
+            && let Some(update) = round.to_foresee(&self.cx, &self.exchange)
+        {
+            self.replica.foresee(&mut self.cx, &self.exchange, (&round.parent, round.plan.id), update);
         }
         self.answer_strays();
         self.make_anchors();

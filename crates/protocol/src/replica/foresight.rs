@@ -12,8 +12,8 @@ use crate::types::ids::RoundId;
 use crate::types::payload::{Manifest, Payload};
 use crate::wire::action::{JobId, Work};
 
-/// A job is begun once so much more of the update has come.
-const SHARE_PER_JOB: f64 = 1.0 / 32.0;
+/// A job is begun once one part in so many of the update is new. It takes no more than that, since a shard may soon wait.
+const JOBS: usize = 24;
 
 #[cfg_attr(test, derive(Clone))]
 pub(super) struct Foresight {
@@ -26,7 +26,7 @@ pub(super) struct Foresight {
     next: Vec<Hash>,
     /// The last job, and while it runs the hashes of the chunks that it was given.
     job: Option<(JobId, Option<Vec<Option<Hash>>>)>,
-    /// The update at which it last looked, and how much of that was here.
+    /// The update at which it last looked, and how much of that it has been through.
     seen: (Hash, f64),
     /// Whether a job has failed. The step is then taken whole, which tells whether the draft is at fault.
     has_failed: bool,
@@ -60,30 +60,29 @@ impl Foresight {
     /// Goes on with what has come of an update that is not whole yet.
     pub fn advance(&mut self, cx: &mut Context, held: &Held, exchange: &Exchange, root: Hash) {
         let (share, seen) = (exchange.share_of(root), if self.seen.0 == root { self.seen.1 } else { 0.0 });
-        if share >= seen + SHARE_PER_JOB && !self.is_running() && !self.has_failed {
-            self.seen = (root, share);
-            self.step_new_bands(cx, held, &exchange.arrived(root));
+        let seen = seen + 1.0 / JOBS as f64;
+        if share >= seen && !self.is_running() && !self.has_failed {
+            self.seen = (root, seen);
+            self.step_new_bands(cx, held, &exchange.arrived(root), self.bands.len().div_ceil(JOBS));
         }
     }
 
     /// Steps what is left of a whole `update`. Once nothing is, gives the last job and the state that they have led to.
     pub fn finish(&mut self, cx: &mut Context, held: &Held, update: &[Payload]) -> Option<(JobId, Manifest)> {
         if !self.is_running() {
-            self.step_new_bands(cx, held, &Vec::from_iter(update.iter().cloned().map(Some)));
+            self.step_new_bands(cx, held, &Vec::from_iter(update.iter().cloned().map(Some)), usize::MAX);
         }
         let (job, _) = self.job.as_ref().filter(|_| !self.is_running())?;
         Some((*job, Manifest(self.next[..].into())))
     }
 
-    /// Begins a job for the bands that have all their `chunks`, and were not stepped with those.
-    fn step_new_bands(&mut self, cx: &mut Context, held: &Held, chunks: &[Option<Payload>]) {
+    /// Begins a job for at `most` so many bands that have all their `chunks`, and were not stepped with those.
+    fn step_new_bands(&mut self, cx: &mut Context, held: &Held, chunks: &[Option<Payload>], most: usize) {
         let hashes = |chunks: &[Option<Payload>]| Vec::from_iter(chunks.iter().map(|it| Some(it.as_ref()?.hash())));
         let (here, mut update) = (hashes(chunks), vec![None; chunks.len()]);
-        for range in self.bands.iter().map(|band| band.gradient().start as usize..band.gradient().end as usize) {
-            if !here[range.clone()].contains(&None) && here[range.clone()] != self.used[range.clone()] {
-                update[range.clone()].clone_from_slice(&chunks[range]);
-            }
-        }
+        let ranges = self.bands.iter().map(|band| band.gradient().start as usize..band.gradient().end as usize);
+        let new = ranges.filter(|it| !here[it.clone()].contains(&None) && here[it.clone()] != self.used[it.clone()]);
+        new.take(most).for_each(|range| update[range.clone()].clone_from_slice(&chunks[range]));
         if update.iter().any(Option::is_some) {
             let (given, state, number) = (hashes(&update), held.state.clone(), held.seal.closed + 1);
             let charter = held.seal.next_charter(&cx.charter);
@@ -122,7 +121,7 @@ mod tests {
         let mut cx = context(peer(0));
         let held = Held { seal: Seal::genesis(&CHARTER), state: chunks(0.0).into(), applied: None };
         let (mut foresight, draft) = (Foresight::new(&cx, &held, RoundId::default()), chunks(1.0));
-        foresight.step_new_bands(&mut cx, &held, &[Some(chunks(glimpsed).remove(0)), None]);
+        foresight.step_new_bands(&mut cx, &held, &[Some(chunks(glimpsed).remove(0)), None], 2);
         assert!(foresight.finish(&mut cx, &held, &draft).is_none());
         assert_eq!(work(&mut cx, &mut foresight), [true, false]);
         assert!(foresight.finish(&mut cx, &held, &draft).is_none());
