@@ -325,3 +325,30 @@ fn a_peer_that_fetches_a_large_state_from_a_slow_uplink_says_so() {
     assert!(at_s(|it| *it == Entry::Waiting { wait: Some(Wait::Download) }) - came_s < 25.0);
     assert!(at_s(|it| matches!(it, Entry::CaughtUp { .. })) - came_s > 60.0);
 }
+
+#[test]
+fn friends_who_switch_off_soon_after_one_another_in_a_long_epoch_leave_the_steward_pinned() {
+    for (friends, gap_s, seed) in [(5, 10, 2), (5, 40, 3), (12, 20, 1), (12, 20, 2)] {
+        let (target, from_s) = (256 * friends, 100 + 7 * seed);
+        let (until_s, end_s) = (from_s + (friends - 1) * gap_s + 1, from_s + friends * gap_s + 30);
+        let link = "up_mbit = 35, down_mbit = 300, latency_ms = 25, reachable = false";
+        let text = format!(
+            "seed = {seed}
+            duration_s = {end_s}
+            class = [{{ name = 'first', count = 1, samples_per_s = 0.001, up_mbit = 300, latency_ms = 10 }},
+                     {{ name = 'friend', count = {friends}, samples_per_s = 6, {link} }}]
+            event = [{{ at_s = {from_s}, do = 'kill', class = 'friend', every_s = {gap_s}, until_s = {until_s} }}]
+            [run]
+            target_samples = {target}
+            padding_mb = 1600
+            padding_width = 1024
+            padding_optimizer = 'muon'
+            codec = 'trellis'
+            checkpoint_every = 2"
+        );
+        let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+        assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
+        let voters = voters_at(&played, end_s);
+        assert!(voters.len() == 4 && voters.contains(&"first"), "{friends} friends, seed {seed}: {voters:?}");
+    }
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::allreduce::round_leader::RoundLeader;
 use crate::membership::turns::Turns;
 use crate::runtime::context::Context;
+use crate::types::anchor::Voter;
 use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
@@ -106,17 +107,28 @@ pub(crate) fn should_regroup(cx: &Context, leader: &RoundLeader, plan: &Plan, up
 pub(crate) fn needs_upkeep(cx: &Context, leader: &RoundLeader, plan: &Plan, upload: Duration) -> bool {
     // With every disk full the next roster would be the same, and no round would last long enough to be anchored.
     let is_futile = leader.register.heads() == 0 && plan.roster.0.len() == 1;
-    if is_futile || !is_time_for_upkeep(cx, leader, plan, upload) {
+    let voters = cx.anchors.voters();
+    // Friends switch off soon after one another. A lost quorum costs them far more than this round's uploads.
+    let is_urgent = || {
+        leader.outlook().within().is_none_or(|within| within > YOUNG)
+            && leader.age(cx) > YOUNG
+            && voters.have_none_to_spare(|voter| voter.is_in(plan) && !has_gone(leader, plan, voter))
+            && is_gathered(cx, leader, plan)
+    };
+    if is_futile || !(is_time_for_upkeep(cx, leader, plan, upload) || is_urgent()) {
         return false;
     }
-    let voters = cx.anchors.voters();
     let is_fit = |holder: &&PeerInfo| {
         let mut infos = leader.register.present().filter(|info| info.contact.id == holder.contact.id);
         infos.any(|info| holder.disk_failed || !info.disk_failed)
     };
-    let rostered = voters.list().iter().filter_map(|voter| plan.info_of(&voter.peer));
-    let gone = rostered.filter(|info| !leader.register.has(info.contact.id)).count();
+    let gone = voters.list().iter().filter(|voter| has_gone(leader, plan, voter)).count();
     voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
+}
+
+/// Whether a voter is in the roster, and no longer present.
+fn has_gone(leader: &RoundLeader, plan: &Plan, voter: &Voter) -> bool {
+    plan.info_of(&voter.peer).is_some_and(|info| !leader.register.has(info.contact.id))
 }
 
 /// Whether the round should begin again for a guest, or a peer that has woken since its roster was made. Neither is

@@ -157,6 +157,12 @@ impl Voters {
         self.list.iter().filter(|voter| included(voter)).count() >= self.quorum() && self.pinned().is_none_or(included)
     }
 
+    /// Whether those who are `there` are only just a quorum, and a shorter list would leave them more room.
+    pub(crate) fn have_none_to_spare(&self, there: impl Fn(&Voter) -> bool) -> bool {
+        let spare = self.list.iter().filter(|voter| there(voter)).count().checked_sub(self.quorum());
+        self.list.len() > MIN_VOTERS && spare.is_some_and(|spare| !self.is_worth_a_handover(spare))
+    }
+
     /// Whether a quorum of them is in a round's roster.
     pub(crate) fn have_quorum_in(&self, plan: &Plan) -> bool {
         self.are_quorum(|voter| voter.is_in(plan))
