@@ -59,7 +59,7 @@ class Absence(NamedTuple):
                 for node in signals.open_peers() if self.pauses.until(least_pause_s) else []:
                     has_closed.set()
                     if json.loads(node.status())["is_sole_server"]:
-                        say("Nobody else can be dialled, so the run waits until this peer is back.")
+                        say("Nobody else can be dialled, so the others cannot work together until this peer is back.")
                     node.close(False)
 
         (thread := threading.Thread(target=close_when_due, daemon=True)).start()

@@ -465,8 +465,8 @@ impl fmt::Display for Warning {
                  of the voters: check its connection. If they have all left, stop it and ask the organiser for the export",
             ),
             Self::CappedServer => f.write_str(
-                "nobody else can be dialled, so this peer sums and serves for all despite its monthly cap, and the run \
-                 waits whenever it leaves: ask a volunteer who has no cap to open a port",
+                "nobody else can be dialled, so this peer sums and serves for all despite its monthly cap, and they cannot \
+                 work together whenever it leaves: ask a volunteer who has no cap to open a port",
             ),
             Self::Conflict => f.write_str(
                 "another peer's anchors conflict with this one's, so the run has two histories that will not merge, as \
