@@ -18,6 +18,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [one-promise-about-disks](one-promise-about-disks.md) | `backed` says nothing of disks, and the minute after a power-off is 20 to 40 s |
 | [restart-token](restart-token.md) | telling a restart from a snapshot by a token in the machine's memory |
 | [the-pin](the-pin.md) | how a small swarm gets through a reboot with no person, and what saving then waits for |
+| [clubs](clubs.md) | thirty evenings at 400M with no organiser, and what the pin costs |
 | [caps-and-hours](caps-and-hours.md) | leaving outside a volunteer's hours, spreading a cap over its month, and what a capped peer is spared |
 | [steward](steward.md) | the peer that signs warrants for a small swarm, and the slack that this costs |
 | [nights](nights.md) | how peers start with no quorum, and how the voters follow a small group down at bedtime |

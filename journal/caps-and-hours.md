@@ -55,4 +55,5 @@ Runs before version 3003 have no flag, so there a capped peer only takes the sma
 
 ## What was checked
 
-`crates/lab/tests/caps.rs` has the traffic, a run whose only servers are capped, and capped holders of the only copies. `python/tests/test_absences.py` has real processes. `lab fuzz --add caps` gives caps to most classes of a storm.
+`crates/lab/tests/caps.rs` has the traffic, a run whose only servers are capped, and capped holders of the only copies. `python/tests/test_absences.py` has real processes. `lab fuzz --add caps` gives caps to most classes of a storm, and 70 such seeds passed.
+By hand, on four real peers in a network namespace, a capped first peer was the only one that could be dialled, and left in a pause. It warned of both. The others trained apart, said who was away, and saved again when it was back.

@@ -19,6 +19,7 @@ A voter kept its place while it was in the round's roster, and a round was begun
 
 - The swarm's proposer also begins the round again when an eighth of the voters are in its roster and not present, and no seal is near
   (`verdict::needs_upkeep`). The next anchor then hands over as usual.
+- It does so at once, whatever has been uploaded, when [no voter is left to spare](../clubs.md#what-changed).
 - A voter that is asked to leave signs a **resignation** (`finality/resignations.rs`), and goes on voting until its leader lets it go, but trains no more and tells no epoch. If the rest are a
   quorum, that takes a quarter of a second. If not, it stays to vote for a handover to the rest and to any other peers that may vote.
 - That handover is made only if those who stay are a quorum of the next voters (`Voters::succeed_without`), and the leader has just heard from them. So with fewer than three staying, or if all resign
