@@ -12,15 +12,19 @@ use crate::types::time::Time;
 use crate::types::timing::{CATCH_UP_TIME, SILENCE};
 
 /// The least and the most that they get, in thousandths.
-const SHARES: (u32, u32) = (125, 870);
+const SHARES: (u32, u32) = (125, 920);
 /// A download may take this part of the [`CATCH_UP_TIME`], once it has found its donors.
 const DOWNLOADING: f64 = 0.85;
+/// A pace is judged as if it had brought this much of the state at least.
+const LEAST_DONE: f64 = 0.05;
 /// Neither side saves up more than this while the other has nothing to send.
 const MAX_OWED_BYTES: f64 = 2e6;
 
 /// The thousandths of each donor's uplink to ask for, after so long and with this part of the state still `missing`.
 pub(super) fn claim(after: Duration, missing: f64) -> u32 {
-    let late = after.saturating_sub(SILENCE + CATCH_UP_TIME.mul_f64(DOWNLOADING * (1.0 - missing.clamp(0.0, 1.0))));
+    // It goes by when it would end at its pace so far, so that scarce donors are found out in the first seconds.
+    let takes = after.saturating_sub(SILENCE).div_f64((1.0 - missing).max(LEAST_DONE));
+    let late = takes.saturating_sub(CATCH_UP_TIME.mul_f64(DOWNLOADING));
     let (least, most) = SHARES;
     least + (f64::from(most - least) * late.div_duration_f64(2 * SILENCE).min(1.0)) as u32
 }
@@ -70,8 +74,8 @@ mod tests {
 
     #[test]
     fn an_asker_claims_more_the_further_it_is_behind_the_minute() {
-        let claims = [(0, 1.0), (28, 0.5), (31, 0.5), (35, 0.5), (600, 0.0)];
-        assert_eq!(claims.map(|(after_s, missing)| claim(ms(1000 * after_s), missing)), [125, 125, 435, 870, 870]);
+        let claims = [(5, 1.0), (28, 0.5), (30, 0.5), (7, 0.95), (600, 0.0)];
+        assert_eq!(claims.map(|(after_s, missing)| claim(ms(1000 * after_s), missing)), [125, 125, 522, 920, 920]);
     }
 
     #[test]
@@ -87,6 +91,6 @@ mod tests {
             assert!((share.left - f64::from(1000 - given) / 1000.0).abs() < 0.05, "{}", share.left);
             given
         });
-        assert!(shares.iter().zip([125, 500, 870]).all(|(given, due)| given.abs_diff(due) <= 2), "{shares:?}");
+        assert!(shares.iter().zip([125, 500, 920]).all(|(given, due)| given.abs_diff(due) <= 2), "{shares:?}");
     }
 }
