@@ -36,7 +36,7 @@ So where no top-ups repeated, the rate rose and the learning did not. We took 5%
 
 ## The result
 
-On new seeds, with the simulator's later costs. "After" also has that day's changes to the owners' shares. The last three swarms were written after the changes, but two of them helped to choose the 5%.
+On new seeds, with the simulator's later costs. "After" also has that day's changes to the owners' shares. It is from before the last change to newcomers' claims, which moved `friends` and `early-riser` by two points at most. The last three swarms were written after the changes, but two of them helped to choose the 5%.
 
 | seeds 41 and 42 | % of compute, before | after | worth, before | after | uploads counted, after |
 | --- | --- | --- | --- | --- | --- |
@@ -62,6 +62,7 @@ The mean peer sent about 0.65 GB an hour. Up and down that is 0.95 TB a month, o
 ## What stands in the way
 
 - **servers-by-night** counts its servers from their start, but they need 60 s for the state and then wait for a seal. That is a fifth of their night. Its steady nights run at about 90%.
+- **classroom** reached 72% on seed 41, and was not traced.
 - **When the fibre goes to bed** the longest epoch is 115 and 70 s, and was 78 and 150. In the first, five waves of departures fell in one epoch. The last leaders froze after 51 s, the view change took 16 s, those who were left needed 38 s for the target, and 10 s to close.
   They idle for much of that first minute, since the old plan caps their work ahead.
 - **Single classes miss 90% of their uploads.** The quickest links cut last, so theirs are the samples left over: down to 47% for the undialable fibre in `fast-cards`.

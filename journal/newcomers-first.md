@@ -34,6 +34,9 @@ Each row also has changes to [the forecasts](honest-forecasts.md), which account
 **A quarter was still too much.** With 200 online at 8,192 samples, epochs took 9.2 s while somebody downloaded and 7.6 s otherwise, and the rate fell from 456 an hour to 422. A cable newcomer was behind from its first second, so it always claimed the most.
 The claim now begins at an eighth, the first 3 s are free, and steps for the deciders go first. With the simulator's later costs, that swarm made 365 an hour before and 375 after, and its slowest newcomer took 69 and 59 s.
 
+**The claim goes by the pace so far.** It first went by how far the download was behind, and took 15 s to grow where donors are scarce. One who joins ten then needed 73 to 79 s on six seeds, where the links allow 60.
+By the pace, and with at most 92% for 87%, it needs 67 to 72 s.
+
 **No seal waits for such a download.** Seals used to wait for any state of under 1 GB. In `forum` one newcomer on VDSL held 150 peers up for a minute, though its download would have gone on through the seals.
 
 **A small state is shared** if its donor needs over 3 s for it. Six newcomers behind a founder with 1 Mbit/s took 63 s, and had not arrived after 260.
@@ -42,9 +45,9 @@ The claim now begins at an eighth, the first 3 s are free, and steps for the dec
 
 | the slowest newcomer, s, seeds 41 and 42 | before | after |
 | --- | --- | --- |
-| short-rounds | 59, 60 | 54, 55 |
-| early-riser | 103, 100 | 81, 71 |
-| friends | 111, 111 | 97, 112 |
+| short-rounds | 59, 60 | 54, 56 |
+| early-riser | 103, 100 | 76, 66 |
+| friends | 111, 111 | 99, 94 |
 
 "After" also has that day's changes to the owners' shares.
 
@@ -56,6 +59,6 @@ The claim now begins at an eighth, the first 3 s are free, and steps for the dec
 ## What stands in the way
 
 - **`early-riser` and `friends` still break promise 4 as the checker reads it.** In `friends` the uplinks in reach need 70 s for one copy. The checker allows for a newcomer's own link and not for its donors', and was left as it is.
-- **The round nearly stops while thin uplinks serve a state,** so that epoch takes up to 111 s. An upload that has begun keeps its format.
+- **The round nearly stops while thin uplinks serve a state,** so that epoch takes up to 128 s. An upload that has begun keeps its format.
 - **A stranger's claim does not count,** so in an open run it gets an eighth.
 - **A member can claim to be behind for good,** and take 92% of as many uplinks as its downlink can drain.

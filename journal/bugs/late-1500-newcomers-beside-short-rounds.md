@@ -1,6 +1,6 @@
 # LATE 1500: a newcomer was late where rounds keep the uplinks busy
 
-**Fixed** in the simulator. The fix has not been run on real peers.
+**Fixed.** The fix has been run only in the simulator.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # LATE 1501: one epoch's second uploads caused the next one's
 
-**Fixed** where epochs are planned, which needs a codec with several formats and version 3003.
+**Fixed.** That holds where epochs are planned, which needs a codec with several formats and version 3003.
 
 ## How it showed
 
