@@ -193,18 +193,31 @@ fn a_strangers_weight_follows_from_its_rows() {
     assert!(LIARS.flat_map(|liar| sealed_by(&swarm, liar)).all(|it| it.weight().get() < TARGET as f64 / 4.0));
 }
 
+/// Joins as many of a trainer's batches into one as it says for the tag.
+struct Greedy<T>(T, fn(Epoch) -> u32);
+
+impl<T: Trainer> Trainer for Greedy<T> {
+    fn compute(&mut self, peer: &Peer, tag: Epoch, first: u64) -> (Duration, Computed) {
+        let ids = (0..self.1(tag)).flat_map(|_| self.0.compute(peer, tag, first).1.ids);
+        (BATCH_TIME, Computed { ids: ids.collect(), ..Computed::default() })
+    }
+}
+
+#[test]
+fn a_stranger_that_has_rested_has_rows_for_a_batch_of_most_of_its_ration() {
+    let charter = Charter { rows: Some(20 * TARGET), target: Samples(TARGET), ..open_charter() };
+    let mut swarm = swarm_of(charter.clone());
+    swarm.set_trainer(LIARS.start, Greedy(loader(&charter, 99, BATCH_TIME), |tag| if tag.0 < 120 { 0 } else { 30 }));
+    assert!(seals(&mut swarm, 160, 8 * SPAN));
+    let epochs = Vec::from_iter(sealed_by(&swarm, LIARS.start).map(|it| it.epoch.0).filter(|&epoch| epoch >= 120));
+    assert!(epochs.len() >= 38, "it counts in {epochs:?}");
+}
+
 #[test]
 fn a_stranger_counts_again_after_all_its_rows_were_in_batches_that_were_too_large() {
-    struct Greedy<T>(T);
-    impl<T: Trainer> Trainer for Greedy<T> {
-        fn compute(&mut self, peer: &Peer, tag: Epoch, first: u64) -> (Duration, Computed) {
-            let ids = (0..if tag.0 < 30 { 100 } else { 1 }).flat_map(|_| self.0.compute(peer, tag, first).1.ids);
-            (BATCH_TIME, Computed { ids: ids.collect(), ..Computed::default() })
-        }
-    }
     let charter = Charter { rows: Some(80 * TARGET), target: Samples(TARGET), ..open_charter() };
     let mut swarm = swarm_of(charter.clone());
-    swarm.set_trainer(LIARS.start, Greedy(loader(&charter, 99, BATCH_TIME)));
+    swarm.set_trainer(LIARS.start, Greedy(loader(&charter, 99, BATCH_TIME), |tag| if tag.0 < 30 { 100 } else { 1 }));
     assert!(seals(&mut swarm, 50, 2 * SPAN));
     let epochs = Vec::from_iter(sealed_by(&swarm, LIARS.start).map(|it| it.epoch.0).filter(|&epoch| epoch >= 30));
     assert!(epochs.len() >= 15, "it counts in {epochs:?}");

@@ -17,6 +17,7 @@ use crate::types::bounded;
 use crate::types::charter::mixture::MAX_ROWS;
 use crate::types::charter::{Charter, MAX_DATA_SETS, Mixture, Weights};
 use crate::types::ids::{PeerKey, Samples, Seat};
+use crate::types::ration::USUAL_PEERS;
 use crate::types::roster::{MAX_ROSTER, Roster};
 
 /// A member is given more when it has rows for fewer epochs than this, and nobody takes those from it. Its loader has drawn
@@ -206,6 +207,7 @@ impl SetLeases {
                 };
             }
         }
+        keep_rations(&mut paces, roster, first_pace);
         let most = SPARE_LEASES + LEASES_PER_MEMBER * members;
         let [mut older, mut newer] = open.map(|pool| pool.into_queues(members, most));
         older.share_out(&paces);
@@ -248,6 +250,17 @@ impl SetLeases {
             && self.paces.iter().all(|&pace| pace <= Charter::MAX_TARGET.0 * PACE_PARTS)
             && self.unused.iter().all(is_sound)
     }
+}
+
+/// A stranger can use only its own rows, so its reserve must hold a batch as large as its ration. Otherwise nothing of it
+/// would count, and its pace could never rise.
+fn keep_rations(paces: &mut [u64], roster: &Roster, first_pace: u64) {
+    let (strangers, mut trusted): (Vec<_>, Vec<_>) =
+        paces.iter_mut().zip(roster.0.iter()).partition(|(_, it)| it.info.is_stranger());
+    trusted.sort_unstable_by_key(|(pace, _)| **pace);
+    let usual = trusted.get(trusted.len() / 2).map_or(0, |(pace, _)| **pace);
+    let least = first_pace.max(usual * USUAL_PEERS / RESERVE_EPOCHS);
+    strangers.into_iter().for_each(|(pace, _)| *pace = least.max(*pace));
 }
 
 /// A peer that restarts keeps its key, and so its rows. If two of its lives are seated, the later has them.

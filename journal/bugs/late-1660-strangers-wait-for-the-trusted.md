@@ -1,0 +1,24 @@
+# LATE 1660: a stranger can stay behind for over a minute, and not say why
+
+**Open.** It happens only in an [open run](../two-tiers.md), and costs only time.
+
+## How it showed
+
+`lab fuzz --add open --without several-groups,old-version,attackers` failed 4 of 200 seeds by promise 4. With attackers 6 of 200 did. The same four cases pass as closed runs.
+
+## Cause
+
+Two of the four were traced:
+
+- **The trusted have lost epochs that a stranger has told.** Its mark makes nobody skip, since it could be a lie. So it follows the run, but tells nothing and computes nothing until the run reaches that epoch. That took 4.6 minutes for 18 epochs.
+- **No trusted peer that is left can be dialled, and nor can the stranger.** Only trusted peers relay, so a dialable stranger does not join the two.
+
+Where the trusted uplinks are thin, a stranger can also fall behind because seals wait for strangers only so long. That may explain the seeds with attackers, which were not traced.
+
+## Fix
+
+Not tried. The first case needs a wait of its own to name, or a budget of skips for each invitation.
+
+## Tests
+
+**No test reproduces it.** The fuzzer's command above finds it.
