@@ -32,6 +32,29 @@ A floor for chunks that the trusted leave at zero was not built, so a stranger's
 
 `init` refuses local steps and averaged buffers, whose sizes have no such yardstick, and a data set too small to deal from.
 
+## What it costs
+
+All figures are simulated, in epochs an hour. `bad-company` has 160 peers, of whom 72 are trusted and 16 can attack:
+
+| seed | closed, honest | open, honest | open, attacked |
+| --- | --- | --- | --- |
+| 1 | 416 | 411 | 406 |
+| 2 | 411 | 405 | 401 |
+| 3 | 404 | 395 | 393 |
+
+No promise was broken, the saving went on, and no honest peer held more than 0.72 MB for the attackers.
+
+Among 30 peers with two attackers, one seed each, an honest open run makes 508. Of 13 attacks the dearest was a false weight, at 461. With the roles alone, broken promises had left 168 and false lag 93.
+
+The trusted must carry all the sums. `lexicon-400m`, with 110 online and the best quarter trusted, made 206 for 232, on one seed.
+
+## What we got wrong
+
+- **A delivered contribution looked overdue** while it waited for a trusted one. So the forecast slid, and the trusted never cut. With ten trusted peers in 200, mending that took the rate from 20 to 108.
+- **The seals' statistics were believed.** One stranger set the loss that all saw, and ratcheted the weight of batches that give none. Both now come from trusted contributions (`Seal::believed`).
+- **Leases only advise other peers, but bind a stranger.** One that had given up all its rows, or held fewer than a batch, never counted again. It now draws them again, and always holds a ration.
+- [LATE 1660](bugs/late-1660-strangers-wait-for-the-trusted.md) is open.
+
 ## Tests
 
 `crates/protocol/tests/hostile/strangers.rs` plays the six holes' attacks as a stranger, and `rations.rs` the false claims. The network's part is in `crates/node/src/net/tests/strangers.rs`.
