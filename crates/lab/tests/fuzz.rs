@@ -74,6 +74,10 @@ fn those_storms_mostly_have_what_ships_and_have_any_five_features_in_every_combi
     assert!(has_enough(80, |case| case.scenario.enrol().len() >= 50));
     assert!(cases.iter().filter(|case| case.scenario.run.codec == Codec::TRELLIS).count() >= 150);
     assert!(cases.iter().filter(|case| case.scenario.run.local_steps.is_some()).count() >= 50);
+    for has_attacks in [false, true] {
+        let is_such = |case: &&Case| case.scenario.run.open && case.scenario.has_attacks() == has_attacks;
+        assert!(cases.iter().filter(is_such).count() >= 20, "open runs, with attacks: {has_attacks}");
+    }
 }
 
 /// The leader deals the shards, so a case must be played to show who keeps them.

@@ -33,10 +33,7 @@ pub struct Fuzz {
     /// Stop at the first seed that fails by breaking this promise
     #[arg(long, value_name = "1-6", value_parser = clap::value_parser!(u8).range(1..=6))]
     until_promise: Option<u8>,
-    /// Give every seed these features: overtaking, punching, one-state, codec, muon, trellis, local-steps, undialable-keepers,
-    /// open, attackers, amendments, rival-amendments, steward, old-version,
-    /// several-groups, short-uplinks, wrong-steps, empty-folders, old-disks, full-disks, failed-reads, hung-disks,
-    /// broken-pairs, caps. Otherwise each seed draws its own, but for the last three
+    /// Give every seed these features, such as muon,trellis or open,attackers. docs/lab-formats.md lists them. Otherwise each seed draws its own
     #[arg(long, value_name = "FEATURE,..", value_delimiter = ',', value_parser = feature)]
     add: Vec<Feature>,
     /// Give no seed these features. Those with several groups take most of the time

@@ -30,6 +30,8 @@ pub enum Feature {
     UndialableKeepers,
     /// The run takes strangers.
     Open,
+    /// If so, it may trust fewer machines than `init` ever advises.
+    FewTrusted,
     /// If so, a few more strangers turn hostile, and stay so through the calm.
     Attackers,
     /// The organiser amends the run during the storm.
@@ -72,6 +74,8 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::Trellis, 0.75),
     (Feature::LocalSteps, 0.12),
     (Feature::UndialableKeepers, 0.1),
+    (Feature::Open, 0.3),
+    (Feature::Attackers, 0.6),
     (Feature::Amendments, 0.55),
     (Feature::RivalAmendments, 0.3),
     (Feature::Steward, 0.75),
@@ -85,12 +89,12 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::FailedReads, 0.1),
     // These find faults that the others miss, but one seed in 100 or 250 fails with them by open bugs. Ask for them after
     // any change to disks or connections. See journal/bugs/check-01-kind-faults.md.
-    (Feature::Open, 0.0),
-    (Feature::Attackers, 0.0),
     (Feature::HungDisks, 0.0),
     (Feature::BrokenPairs, 0.0),
     // Ask for this after any change to who sums or serves. See journal/caps-and-hours.md.
     (Feature::Caps, 0.0),
+    // One seed in forty fails with this. See journal/bugs/late-1680-strangers-of-a-lone-trusted-peer.md.
+    (Feature::FewTrusted, 0.0),
 ];
 
 /// No run can have both of a pair, so a case with the first goes without the second.

@@ -55,7 +55,7 @@ impl Case {
         let mut scenario = swarm::draw(seed, features);
         let rng_of = |feature: Feature| features.contains(&feature).then(|| feature.stream(seed));
         if let Some(rng) = &mut rng_of(Feature::Open) {
-            strangers::open(&mut scenario, rng);
+            strangers::open(&mut scenario, rng, features.contains(&Feature::FewTrusted));
         }
         let mut options = storm::draw(&mut scenario, features);
         if let Some((rng, calm)) = &mut rng_of(Feature::Attackers).zip(options.calm).filter(|_| scenario.run.open) {

@@ -10,9 +10,13 @@ use crate::sim::Calm;
 
 const ROGUES: &str = "rogue";
 
+/// `init` advises no fewer trusted machines that can be dialled.
+const FEWEST_TRUSTED: usize = 4;
+
 /// The first class stays trusted, since it can be dialled and can serve everybody. If it is the only one, it gives up to half
-/// of its peers to a class of strangers.
-pub fn open(scenario: &mut Scenario, rng: &mut ChaCha8Rng) {
+/// of its peers to a class of strangers. A swarm that would be left with too few trusted stays closed, unless it `may_have_few`.
+pub fn open(closed: &mut Scenario, rng: &mut ChaCha8Rng, may_have_few: bool) {
+    let mut scenario = closed.clone();
     scenario.run.open = true;
     for (index, class) in scenario.classes.iter_mut().enumerate() {
         class.trusted = index == 0 || rng.random_ratio(1, 4);
@@ -22,6 +26,9 @@ pub fn open(scenario: &mut Scenario, rng: &mut ChaCha8Rng) {
         only.count -= count;
         let strangers = Class { name: "stranger".into(), trusted: false, count, spare: 0, ..only.clone() };
         scenario.classes.extend((count > 0).then_some(strangers));
+    }
+    if may_have_few || swarm::online(&scenario, |class| class.trusted && class.reachable) >= FEWEST_TRUSTED {
+        *closed = scenario;
     }
 }
 
