@@ -67,6 +67,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
 | [two-tiers](two-tiers.md) | runs that take strangers: who gets roles, what is believed, and what that costs |
+| [attacks-and-signing-up](attacks-and-signing-up.md) | the lab's hostile peers, a stock of invitations, and how many must be trusted |
 | [hole-punching](hole-punching.md) | how peers behind NATs serve and sum, though only some pairs can be joined |
 | [port-mapping](port-mapping.md) | PCP, NAT-PMP and UPnP, and finding one's address behind a proxied peer |
 | [finding-the-swarm](finding-the-swarm.md) | records in BitTorrent's DHT that no one member can spoil |

@@ -14,7 +14,7 @@ const SHOWN_TITLES: usize = 12;
 /// A spreadsheet takes a cell that begins with one of these for a formula.
 const FORMULA_SIGNS: [char; 4] = ['=', '+', '-', '@'];
 /// Without it, Excel does not read a file as UTF-8.
-const BYTE_ORDER_MARK: &str = "\u{feff}";
+pub const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// A row added to the end. The parser reports no quote that is never closed, but such a quote swallows this.
 const END: &str = "\0";
 

@@ -53,10 +53,10 @@ impl Stock {
                 invitation.clone().with_peers(peers.clone()).to_string(),
             ]
         };
-        draft.finish(&sheet::encode(
-            b',',
-            [HEADER.map(String::from).into()].into_iter().chain(invitations.iter().map(row)),
-        ))?;
+        let file =
+            sheet::encode(b',', [HEADER.map(String::from).into()].into_iter().chain(invitations.iter().map(row)));
+        // It is for programs, which would take a spreadsheet's byte order mark for part of the first title.
+        draft.finish(file.strip_prefix(sheet::BYTE_ORDER_MARK.as_bytes()).unwrap_or(&file))?;
         let [first, last] = [&invitations[0], &invitations[invitations.len() - 1]].map(Invitation::volunteer);
         eprintln!(
             "Signed {count}: {} counts from epoch {}, and {} from epoch {}. Hand each to one person, in order, and keep the file private.",

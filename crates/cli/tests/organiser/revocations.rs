@@ -29,7 +29,7 @@ fn swarm(names: &[&str]) -> (Run, Vec<Helper>) {
     (run, helpers)
 }
 
-fn copy_office(run: &Run) {
+pub fn copy_office(run: &Run) {
     std::fs::create_dir(run.path("copy")).unwrap();
     for file in std::fs::read_dir(run.path("office")).unwrap().flatten().filter(|it| it.path().is_file()) {
         std::fs::copy(file.path(), run.path("copy").join(file.file_name())).unwrap();

@@ -5,6 +5,7 @@ use swarmstep_node::trust::{Invitation, Rights};
 use swarmstep_protocol::Epoch;
 
 use crate::program::eventually;
+use crate::revocations::copy_office;
 use crate::run::{Helper, RECIPE, Run};
 use crate::trainer::Training;
 
@@ -26,6 +27,7 @@ fn invitation(run: &Run, file: &str) -> Invitation {
 /// The rows of a stock's file: each name, its epoch and its invitation.
 fn stock(run: &Run, file: &str) -> Vec<(String, u64, Invitation)> {
     let text = std::fs::read_to_string(run.path(file)).unwrap();
+    assert!(text.starts_with("\"name\",\"from_epoch\",\"invitation\""), "{text}");
     let row = |line: &str| {
         let [name, epoch, invitation] = Vec::from_iter(line.split(',').map(|cell| cell.trim_matches('"')))[..] else {
             panic!("{line}")
@@ -143,6 +145,26 @@ fn nobody_is_trusted_by_mistake() {
     run.succeed("invite --stock 1 --from-epoch 9 --every 1 --dir office --out two.csv");
     assert_eq!(stock(&run, "two.csv")[0].0, "stranger-00003");
     assert_eq!(Vec::from_iter(stock(&run, "one.csv").iter().map(|row| row.2.volunteer().first_epoch().0)), [5, 5]);
+}
+
+/// A name's secret follows from the key, and is the same for a stranger as for somebody trusted.
+#[test]
+fn a_backup_of_the_folder_only_renews_invitations() {
+    let (run, _first) = open_run();
+    run.succeed("invite ada --dir office");
+    copy_office(&run);
+    run.succeed("invite ben --dir office");
+    run.succeed("invite cleo --trusted --dir office");
+    for line in [
+        "ben --trusted",
+        "cleo --no-vote",
+        "cleo",
+        "ada --trusted",
+        "--stock 1 --from-epoch 0 --every 1 --out stock.csv",
+    ] {
+        run.attempt(&format!("invite --dir copy {line}")).assert_refused("might have the secret");
+    }
+    assert!(run.succeed("invite ada --dir copy").contains("RENEWAL"));
 }
 
 #[test]

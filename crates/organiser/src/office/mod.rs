@@ -85,10 +85,10 @@ pub enum OfficeError {
     #[error("this run takes no strangers: that needs `open = true` in its file when it is made")]
     NotOpen,
     #[error(
-        "this folder is a copy or is out of date, so it might sign invitations that have been handed out already. If it was only \
-         moved, run `swarmstep claim` on it"
+        "this folder is a copy or is out of date, so a new invitation might have the secret of one that has been handed out since, \
+         to a stranger or to somebody trusted. Use the original. If it was only moved, run `swarmstep claim` on it"
     )]
-    StockUnknown,
+    SecretsUnknown,
     #[error("line {line} of {file} makes no sense: correct it")]
     Line { file: PathBuf, line: usize },
     #[error("an invitation must say where the swarm is: give --peer HOST:PORT, or list some peers in {0}")]
@@ -238,6 +238,7 @@ impl Office {
                 (Some(Deed::Invited), None | Some(false)) if is_open => {
                     return Err(OfficeError::IsTrusted(name.clone()));
                 }
+                (None, _) if is_open && !knows_all => return Err(OfficeError::SecretsUnknown),
                 (None, None) if !knows_all => return Err(OfficeError::VoteUnknown(name.clone())),
                 (Some(Deed::InvitedWithoutVote), Some(true)) => return Err(OfficeError::HasNoVote(name.clone())),
                 (Some(Deed::Invited), Some(false)) => return Err(OfficeError::HasVote(name.clone())),

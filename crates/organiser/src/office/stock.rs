@@ -16,7 +16,7 @@ impl Office {
     /// Signs one more for each of `epochs`, from which it counts. Their numbers go on from the last in the list.
     pub fn stock(&self, epochs: &[Epoch], peers: &[Place]) -> Result<Vec<Invitation>, OfficeError> {
         self.charter().charter().is_open().then_some(()).ok_or(OfficeError::NotOpen)?;
-        self.knows_all_volunteers()?.then_some(()).ok_or(OfficeError::StockUnknown)?;
+        self.knows_all_volunteers()?.then_some(()).ok_or(OfficeError::SecretsUnknown)?;
         let (peers, last) = (self.peers_or(peers)?, self.standings()?.keys().filter_map(number_of).max().unwrap_or(0));
         let name = |number| format!("{PREFIX}{number:05}").parse().expect("it is a plain word");
         let names: Vec<Name> = (u64::from(last) + 1..).take(epochs.len()).map(name).collect();
@@ -32,6 +32,7 @@ impl Office {
             return Err(OfficeError::StockName(name.clone()));
         }
         let is_stranger = self.standing(name)?.invited == Some(Deed::InvitedWithoutVote);
+        (!is_stranger || self.knows_all_volunteers()?).then_some(()).ok_or(OfficeError::SecretsUnknown)?;
         Ok(is_stranger.then(|| self.revoke(name, peers)).transpose()?.is_some())
     }
 }
