@@ -107,6 +107,7 @@ const EXCLUSIONS: &[(Feature, Feature)] = &[
     (Feature::UndialableKeepers, Feature::ShortUplinks),
     (Feature::UndialableKeepers, Feature::LocalSteps),
     (Feature::LocalSteps, Feature::Trellis),
+    (Feature::LocalSteps, Feature::Open),
 ];
 
 impl Feature {

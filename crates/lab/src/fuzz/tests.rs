@@ -58,11 +58,12 @@ fn a_thousand_seeds_aim_each_way_out_at_every_phase_with_every_pick() {
 /// The features that are left out choose another swarm.
 #[test]
 fn a_feature_leaves_a_seed_its_other_faults_and_its_own_are_over_before_the_calm() {
-    let of_swarms = [Feature::SeveralGroups, Feature::ShortUplinks, Feature::UndialableKeepers, Feature::Open];
+    let of_swarms =
+        [Feature::SeveralGroups, Feature::ShortUplinks, Feature::UndialableKeepers, Feature::Open, Feature::FewTrusted];
     let others = Feature::all().filter(|it| !of_swarms.contains(it));
     for (seed, feature) in others.flat_map(|feature| (0..100).map(move |seed| (seed, feature))) {
         let mut features = Feature::drawn_by(seed);
-        if feature == Feature::OldVersion {
+        if [Feature::OldVersion, Feature::LocalSteps].contains(&feature) {
             features.retain(|it| ![Feature::UndialableKeepers, Feature::Open].contains(it));
         }
         features.remove(&feature);
