@@ -144,3 +144,11 @@ def test_data_that_could_not_be_trained_on_is_not_signed(office, tmp_path):
     ]:
         assert problem in attempt(*run.amend, "--add-data", *words).stderr
     assert "data set" not in command(*run.amend)
+
+
+def test_a_mixture_names_only_the_data_that_the_run_has_where_it_begins(office, tmp_path):
+    run = Run(office, tmp_path)
+    command(*run.amend, "--add-data", run.shard("b", 30_000), "--mix=1,1", "--from=50000")
+    assert "a weight for each of the 1 data sets" in attempt(*run.amend, "--mix=1,3").stderr
+    command(*run.amend, "--mix=1,3", "--from=60000")
+    assert "give --withdraw 60000 first" in attempt(*run.amend, "--withdraw=50000").stderr

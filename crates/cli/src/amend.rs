@@ -96,14 +96,14 @@ impl Command {
         let is_unpasted = !theirs.amendments.includes(&signed)
             && options.office()?.map(|office| office.was_carried()).transpose()? == Some(true);
         let ours = with_signed(theirs.clone(), &signed);
-        self.changes.job.number(&charter, ours.amendments.list());
+        self.changes.number_data_sets(&Forecast::new(&charter, &ours));
         let (with_ours, count) =
             (Forecast::new(&charter, &ours), ours.amendments.list().len() - theirs.amendments.list().len());
         let is_other = !self.changes.is_empty()
             && !self.changes.repeats_last(&with_ours, count)
             && self.changes.still_to_sign(&with_ours).is_ok();
         let footing = if is_unpasted && is_other { theirs } else { ours };
-        self.changes.job.number(&charter, footing.amendments.list());
+        self.changes.number_data_sets(&Forecast::new(&charter, &footing));
         options.refuse_overruled_peers(&visit)?;
         let run = Forecast::new(&charter, &footing);
         let to_sign = self.changes.still_to_sign(&run);

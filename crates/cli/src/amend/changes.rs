@@ -142,6 +142,10 @@ pub enum Mistake {
          make it larger"
     )]
     TooLittleData(usize, u64),
+    #[error(
+        "the mixture at epoch {1} would then name data set {0}, which the run would not have: give --withdraw {1} first"
+    )]
+    MissingData(usize, Epoch),
     #[error(transparent)]
     Impossible(#[from] AmendmentError),
 }
@@ -167,10 +171,16 @@ impl Changes {
         again.len() == count && again.iter().zip(last).all(|(new, old)| is_same(new, old))
     }
 
+    /// See [`NewJob::number`].
+    pub fn number_data_sets(&mut self, run: &Forecast) {
+        let from = self.from.map_or(run.soon(), Epoch);
+        self.job.number(&run.list, run.settings_at(from));
+    }
+
     /// What is to be signed. That is nothing if no change was asked for.
     pub fn amendments(&self, run: &Forecast) -> Result<Vec<Amendment>, Mistake> {
         let (named, next) = (self.named(), run.run_epoch.next());
-        let soon = if run.halt().is_some() { next } else { next.next() };
+        let soon = run.soon();
         let from = match self.from.map(Epoch) {
             Some(from) if from < next => return Err(Mistake::Past(run.run_epoch)),
             Some(_) if named.is_empty() => return Err(Mistake::OnlyFrom),
@@ -361,8 +371,18 @@ fn check_final_rates(then: &Forecast, now: &Forecast, from: Epoch) -> Result<(),
     }
 }
 
-/// Checks that no data set has become too small for its share, at the epoch `from` or later.
+/// Checks that no data set with a share is missing, or has become too small for that, at the epoch `from` or later.
 fn check_mixtures(then: &Forecast, now: &Forecast, from: Epoch) -> Result<(), Mistake> {
+    let mut epochs = [from].into_iter().chain(then.pending().map(|(_, it)| it.from));
+    let missing = |run: &Forecast, epoch| {
+        let Settings { weights, added, .. } = run.settings_at(epoch);
+        (1..weights.len()).find(|&set| weights[set] > 0 && added[set].is_none())
+    };
+    if let Some((set, epoch)) =
+        epochs.find_map(|epoch| Some((missing(then, epoch).filter(|_| missing(now, epoch).is_none())?, epoch)))
+    {
+        return Err(Mistake::MissingData(set + 1, epoch));
+    }
     let flaw = |run: &Forecast, epoch| {
         let settings = run.settings_at(epoch);
         settings.mixture(run.charter)?.too_small(settings.target)

@@ -35,6 +35,11 @@ impl<'a> Forecast<'a> {
         self.course.halt()
     }
 
+    /// The first epoch that can change with no work lost.
+    pub fn soon(&self) -> Epoch {
+        if self.halt().is_some() { self.run_epoch.next() } else { self.run_epoch.next().next() }
+    }
+
     /// The protocol version that every peer has.
     pub fn version(&self) -> u32 {
         self.course.settings(self.charter, self.closed + 1).version

@@ -68,8 +68,8 @@ impl NewJob {
     }
 
     /// Numbers its data sets, to follow this `list`. Seals name rows by those numbers, so none goes to other data.
-    pub fn number(&mut self, charter: &Charter, list: &[Amendment]) {
-        let mut all = Settings::under(charter, list, |_| Some(0));
+    /// The weights are for those that the run has where they are to begin, with the settings `all`.
+    pub fn number(&mut self, list: &[Amendment], mut all: Settings) {
         if let Some((Change::Data(added), _)) = &mut self.read {
             let earlier =
                 || list.iter().filter_map(|it| if let Change::Data(it) = it.change { Some(it) } else { None });
