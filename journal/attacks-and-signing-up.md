@@ -39,7 +39,7 @@ Two of 30 peers attack for 180 s (`crates/lab/tests/attacks.rs`; one seed). With
 That is 1.0 to 1.3%, with no violation, and the worst chunk was a tenth false. On seed 15, shorter runs gave 398 with the lab's seven further attacks, and with all 16 rogues alike 408 (`ambush`), 368 (`leech`) and 360 (`dawdle`).
 So the last two cost 10 and 12%. Dawdlers withhold their tenth of the compute, but leeches do not: their requests still take the trusted uplinks.
 
-The fuzzer found strangers that named no wait, and a round that never closed beside one trusted peer. Both are mended. [LATE 1680](bugs/late-1680-strangers-of-a-lone-trusted-peer.md) is left.
+The fuzzer found strangers that named no wait, and a round that never closed beside one trusted peer. Both are mended. [LATE 1660](bugs/late-1660-strangers-wait-for-the-trusted.md) is left.
 
 ## Signing up
 

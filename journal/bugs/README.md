@@ -463,7 +463,6 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute, and not say why | **open** |
-| [LATE 1680](late-1680-strangers-of-a-lone-trusted-peer.md) | with few trusted machines, a stranger can be late and not say why | **open** |
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |
 | [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |

@@ -4,7 +4,8 @@
 
 ## How it showed
 
-`lab fuzz --add open --without several-groups,old-version,attackers` failed 4 of 200 seeds by promise 4. With attackers 6 of 200 did. The same four cases pass as closed runs.
+`lab fuzz --add open,few-trusted --without several-groups,old-version,attackers` failed 4 of 200 seeds by promise 4. With attackers 6 of 200 did. The same four cases pass as closed runs.
+Of 225 other seeds with attackers 6 failed, all with fewer than four trusted machines that can be dialled. The fuzzer draws so few only on request.
 
 ## Cause
 
@@ -21,4 +22,4 @@ Not tried. The first case needs a wait of its own to name, or a budget of skips 
 
 ## Tests
 
-**No test reproduces it.** The fuzzer's command above finds it.
+`strangers_who_were_further_than_any_trusted_peer_remembers_catch_up_or_say_why_not`, in `crates/lab/tests/known_issues.rs`, plays the first cause.

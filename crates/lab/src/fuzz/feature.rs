@@ -93,7 +93,7 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::BrokenPairs, 0.0),
     // Ask for this after any change to who sums or serves. See journal/caps-and-hours.md.
     (Feature::Caps, 0.0),
-    // One seed in forty fails with this. See journal/bugs/late-1680-strangers-of-a-lone-trusted-peer.md.
+    // One seed in forty fails with this. See journal/bugs/late-1660-strangers-wait-for-the-trusted.md.
     (Feature::FewTrusted, 0.0),
 ];
 
