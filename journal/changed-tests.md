@@ -823,3 +823,30 @@ After that review, another model read these three.
 | The checker of blackouts | Updates that were sealed after a rollback, by peers that had not heard of it, no longer count as lost. Storm 684 showed it | **A little looser,** and right: the protocol discards those seals by design. The reviewer found that a rollback which reached nobody excused them too, and that was then closed |
 | `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there` | No longer expected to fail | Stricter |
 | `test_a_running_volunteer_stops_the_old_script_...` | It waits until the run is backed before its last `amend`, which found no quorum in 8 plays of 13 | By a third model, as strict about scripts and consent, but it **no longer catches a slow return of the quorum.** One voter has left and another has restarted, and the run is unbacked for some ten seconds, as in [LATE 1503](bugs/late-1503-trainers-wait-after-new-sources.md). Why the test used to pass was not traced |
+
+## Since 4bbcaec5
+
+A model that wrote none of these changes read the diffs up to a25a6097. It simulated only the honest baseline of `garble`'s test, so other figures are the authors'.
+No older fault test's seed, time or limit was changed. *Refused* means that the change should be mended.
+
+| test | what changed and why | verdict |
+| --- | --- | --- |
+| The fuzzer's open runs, which are new | A swarm with under four trusted, dialable peers stays closed, after 6 of 225 seeds failed | **Made easier after a failure. Refused.** `init` only advises four. [LATE 1660](bugs/late-1660-strangers-wait-for-the-trusted.md) has an expected failure for one cause, and those six are untraced. Play such seeds too, and list each that fails |
+| `garble`'s tests, which are new | It missed the loss of a third, then a fifth, of a closed run's rate. Now one epoch must take twice the usual | That still shows harm: honest runs reach 1.3 times. **Refused for the open run,** which may lose a tenth, where `garble` costs a closed one 10 to 17%. Bound its longest epoch too |
+| `.ci/smoke.py`. Undeclared | A claim that fails before the start is tried again, for Windows | **Looser on every system. Refused.** Allow that on Windows alone, with a deadline |
+| The simulator's costs for AdamW | On fewer cores, or with the network charged, two tests in `big_model.rs` failed. Such runs got their former machine back | Chosen after a failure, but **no easier than before,** and sound: their costs are wall times on four cores. No test keeps [those misses](cheaper-arithmetic.md) |
+| Its other costs | Muon has fewer cores and pays for the network. `trellis` is cheaper. Sums and steps no longer share a queue | Harder, but for the last two, which follow the product |
+| The checker, for strangers and attackers | Attackers count as killed. Strangers are no holders or witnesses, and are left out of the blackout rule. They may name any wait while the trusted are stuck | As strict for closed runs without attackers. **Looser for strangers,** as designed, but no test of the checker shows where those excuses end |
+| Its wait for a download. Undeclared | New, and excuses nothing | As strict |
+| The 800 storms | Five new features change many seeds' cases | The same limits on another workload. `fitted` is played less |
+| The new `undialable-keepers` | Links were raised after a seed failed | Easier, and fair if, as reported, they could not carry the state in a minute |
+| LATE 1502's expected failure | Removed. The simulated organiser names the amendments that its order's head has | Right: `Draft::amendments` does so. The simulator was mended, not the product |
+| Two of LATE 56's | Removed, with the same limits and seeds | Stricter |
+| The new test of strangers who claim rows | It asked for all that honest peers can compute, and failed. Now nine tenths, over four times as long | **Looser,** but the first bound left no slack at all |
+| Three more in `rations.rs` | Constants gave way to the ration's rule and to a closed run's rate | Sound now. The earlier forms could not be compared |
+| The new tests of `forge_seal`, and of a slow download (undeclared) | Three wordings count as harm. The newcomer joins later | Fair |
+| `test_machine.py`, `test_train.py`. Undeclared | The batch is at least 16, where it was exactly 16, in less room. A row that cannot fit gives `None` | **A little looser.** Neither now asserts an upper bound there, or the message about one row |
+| `test_new_folders.py` | It follows renames | Stricter: their folder must be synced too |
+| Two pinned hashes, and `init`'s estimate | Recorded anew for new arithmetic | As strict. No release has version 3003's codes |
+| `outside/promises.md`. Undeclared | Its verdicts moved to the journal | All 139 promises are unchanged |
+| Helpers and fixtures | New fields and arguments | As strict |
