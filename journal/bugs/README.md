@@ -276,6 +276,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 615](hole-615-upnp-false-turns-it-on.md) | `SWARMSTEP_UPNP=false` turns port forwarding on | fixed |
 | [HOLE 617](hole-617-offline-recovery-forgets-revocations.md) | after a recovery with the key offline, a revoked volunteer gets in | fixed |
 | [HOLE 741](hole-741-refused-invite-lets-the-revoked-in.md) | after a refused `invite NAME`, a list lets a revoked volunteer back in | fixed |
+| [HOLE 1761](hole-1761-a-strangers-lie-counts-ninefold.md) | a stranger's lie can count as nine honest peers | **open** |
 | [HOLE 1200](hole-1200-replaced-script-runs-again.md) | a script that was replaced can run again | fixed |
 
 ## Hangs and crashes
@@ -462,6 +463,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | fixed |
 | [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
+| [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms leave a swarm of five or fewer waiting | **open** |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute, and not say why | **open** |
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |

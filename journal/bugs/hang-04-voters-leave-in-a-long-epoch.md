@@ -76,3 +76,5 @@ The expected failure of the second is `a_leader_cannot_hand_the_votes_of_a_swarm
 
 Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are those who quit while they are cut off, or whose handover takes over 4 s, as it does if [most of those who stay are behind](wrong-05-backed-epoch-discarded.md#cost), and two fifths whose disks fill within half a minute, until some have room.
 The expected failures are `saving_goes_on_when_two_fifths_of_the_voters_quit_while_they_are_cut_off` and `saving_goes_on_when_the_disks_of_two_fifths_of_the_voters_fill_together`. A handover that takes too long has none.
+
+In a club, two friends who vanish within seconds can leave the steward unpinned. [Two of twelve simulated months](../clubs.md) then went for weeks without a save. That has no test either.

@@ -354,3 +354,41 @@ fn strangers_who_were_further_than_any_trusted_peer_remembers_catch_up_or_say_wh
     assert!(is_late || failure.is_none(), "{failure:?}");
     assert!(!is_late, "known issue LATE 1660: {failure:?}");
 }
+
+/// Plays a stored case, which must fail with these words or not at all.
+fn play_known_case(bug: &str, seed: u64, words: &str) {
+    let path = format!("{}/tests/cases/{seed}.toml", env!("CARGO_MANIFEST_DIR"));
+    let failure = swarmstep_lab::fuzz::Case::parse(&std::fs::read_to_string(path).unwrap()).unwrap().play().1;
+    assert!(failure.as_ref().is_none_or(|it| it.to_string().contains(words)), "{failure:?}");
+    assert!(failure.is_none(), "known issue {bug}: {failure:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 1760")]
+fn a_peer_that_has_a_rival_amendment_follows_an_order_or_says_why_not() {
+    play_known_case("HANG 1760", 96_005_330, "has not caught up");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 1760")]
+fn four_peers_go_on_after_emptied_folders_and_old_disks() {
+    play_known_case("HANG 1760", 95_000_209, "waits for quorum without cause");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 1760")]
+fn four_peers_have_their_votes_within_a_minute() {
+    play_known_case("HANG 1760", 96_004_709, "waits for votes without cause");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 1760")]
+fn two_voters_of_version_3001_stay_backed_after_a_recovery() {
+    play_known_case("HANG 1760", 96_003_266, "ends without a quorum's backing");
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 1761")]
+fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
+    play_known_case("HOLE 1761", 93_001_167, "a lie that counts as");
+}
