@@ -478,7 +478,7 @@ impl Round {
         }
     }
 
-    /// The mean part's size, if this peer may own chunks and its capacity will say how many.
+    /// A usual part's size, if this peer may own chunks and its capacity will say how many.
     pub fn part_bytes(&self) -> Option<f64> {
         self.mix.filter(|_| self.seat.is_none_or(|seat| self.plan.serves_group(seat))).map(|mix| mix.part_bytes)
     }

@@ -28,7 +28,7 @@ pub(super) struct Workload {
 pub(super) struct Mix {
     /// See [`Word::shrinkage`](crate::allreduce::group_leader::Word::shrinkage).
     pub shrinkage: f64,
-    /// The mean part's size.
+    /// The size of a part that has the time. The last update's may have been far smaller, as the first epoch's are.
     pub part_bytes: f64,
 }
 
@@ -42,9 +42,8 @@ impl Mix {
         let count = |format| contributions.clone().filter(|it| it.format == Some(format)).count() as u64;
         let formats = charter.formats_for_many_samples().chain(charter.upload_formats());
         let bytes = formats.map(|format| count(format) * charter.upload_bytes(Some(format))).sum::<u64>().max(1) as f64;
-        let parts = contributions.count() as f64 * f64::from(charter.model.gradient_chunks());
         let sum_bytes = plan.groups.len() as u64 * charter.bytes(Stage::GroupSum);
-        Some(Self { shrinkage: sum_bytes as f64 / bytes, part_bytes: bytes / parts })
+        Some(Self { shrinkage: sum_bytes as f64 / bytes, part_bytes: charter.chunk_bytes(Stage::Contribution) as f64 })
     }
 }
 

@@ -62,7 +62,7 @@ impl CapacityMeter {
     }
 
     /// A downlink is seldom slower than the `uplink` beside it. Sums cost by the number of parts, so their speed
-    /// depends on the present `part_bytes`.
+    /// is counted in parts of `part_bytes`.
     pub fn update(&mut self, uplink: BytesPerSecond, part_bytes: f64) {
         let (parts, seconds) = self.summed;
         let summing = if seconds > 0.0 { SUMMING_SHARE * parts * part_bytes / seconds } else { f64::MAX };
