@@ -47,9 +47,29 @@ With 800 online, on seed 816, that was 395 before and 474 after, with the blind 
 | deciders step each band as it comes, and changes to the planner's top-ups | 450 | 0.5 to 0.9 |
 | their own shards go first, and leaders and deciders own less | 451 | 0.4 to 0.6 |
 
+## The result
+
+Simulated, with churn, on new seeds. None broke a promise. The old code was not played with the present costs.
+
+| samples, online | seeds | epochs an hour | worth | |
+| --- | --- | --- | --- | --- |
+| 8,192, 200, for 90 s | 9101 to 9105 | **406**, 458, 453, 415, 447 | 0.20 to 0.22 | Before the last change to capacities, after which seed 9102 gave 453 over 60 s. The two slow seeds had three newcomers or more |
+| 8,192, 800, for 50 s | 916 | 409 | 0.20 | Five epochs, the second among them, and before deciders' own shards went first |
+| 32,768, 200, for 70 s | 9106, 9107 | 213, 215 | 0.45 | Four epochs each |
+| deaths-at-the-peak | 51 | 189 | 0.37 | The longest epoch took **41 s**, and was not traced |
+
 ## Links that collapse
 
 An owner's claim to a good uplink used to fade over 4 s, and a doubt of 4 s followed. One whose chunks get through in neither direction now says so at once, and the doubt is 1.5 s. After 3 s it gives up its keys unasked.
+The runs had collapsing-links' events at 400M, with 100 online. **That is no gain over the old code,** which had the earlier costs, and only makes up for a loss that came with the other changes.
+
+| epochs an hour; the longest that ended | seed 5, earlier costs | seed 6 |
+| --- | --- | --- |
+| the old code | 120; 41 s | 185; 29 s |
+| the other changes | 95; 45 s | 162; 45 s |
+| and the quicker verdict | 121; 27 s | 186; 29 s |
+
+Each run of seed 5 also ended in an epoch that was still open, in the last row after 69 s.
 
 ## What lost
 
@@ -62,12 +82,14 @@ An owner's claim to a good uplink used to fade over 4 s, and a doubt of 4 s foll
 
 ## Wrong guesses
 
-- That the speed of sums could be measured in bytes. They cost by parts, so one epoch of coarse uploads made fibre look no better than cable.
+- That the speed of sums could be measured in bytes, and then in the last update's parts. The first epoch's are coarse, so fibre looked no better than cable.
+  At 32,768 samples the third epoch then took 29 and 37 s, with many sound owners replaced. We first blamed the quicker verdict on collapses, and taking that out changed nothing.
 - That a decider's early step is free. It took turns with its own shards, and the draft came up to 2 s later.
 
 ## What stands in the way
 
 - **Samples.** A trainer idles from its cut until it has the next state, which comes 1.7 s after the seal, since the step and the encoding share its cores. So a fifth of the members compute one more batch, and uploads end at 7 s where the window ends at 5.2.
+- **Newcomers.** Their downloads take their donors' uplinks, and epochs meanwhile take 9 to 11 s. We saw that in both slow seeds, and did not trace it further.
 - **Departures.** With 800 online a named member leaves in about one epoch in four. Its group sums again, and the preview is void. That costs 2 to 3 s.
 - **The first two epochs,** whose roles are drawn blind. At 800 the second takes 12 s.
 - **Bytes.** Below 1.2 bits a sample's worth goes nearly as its bytes. So 110 MB an epoch at 32,768 samples would cost about a third of the effective samples (worked out), and the planner was given no price on them.
