@@ -3,6 +3,9 @@
 //! A thread that wakes for each packet spends most of its time on waking, and answers each by itself. So after a few
 //! wake-ups in quick succession this one lets packets gather before it looks again. journal/network-costs.md has the gain.
 
+mod relief;
+
+use std::cell::RefCell;
 use std::io;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -15,6 +18,8 @@ use futures::future::poll_fn;
 use futures::task::AtomicWaker;
 use tokio::runtime::{Builder, Runtime};
 
+use self::relief::Relief;
+pub(crate) use self::relief::spawn_movable;
 use crate::quic::without_poisoning;
 
 /// Well under the queue that senders aim at, and what Linux's least socket buffer holds of a gigabit.
@@ -27,6 +32,8 @@ const TASKS_AT_A_TIME: u32 = 16;
 
 /// It belongs to the thread that made it.
 pub(crate) struct Turns {
+    /// It is dropped first, since its tasks use the runtime's sockets and timers.
+    relief: Option<RefCell<Relief>>,
     runtime: Runtime,
     bell: Arc<Bell>,
 }
@@ -48,6 +55,11 @@ impl Wake for Bell {
 
 impl Turns {
     pub(crate) fn new() -> io::Result<Self> {
+        let turns = Self::alone()?;
+        Ok(Self { relief: Some(Relief::new(turns.runtime.handle().clone()).into()), ..turns })
+    }
+
+    fn alone() -> io::Result<Self> {
         let bell = Arc::new(Bell { has_rung: false.into(), thread: thread::current(), runtimes: AtomicWaker::new() });
         let (heard, schedule) = (bell.clone(), Mutex::new(Schedule { next_turn: Instant::now() }));
         let mut builder = Builder::new_current_thread();
@@ -62,12 +74,13 @@ impl Turns {
                 }
             });
         }
-        Ok(Self { runtime: builder.event_interval(TASKS_AT_A_TIME).enable_all().build()?, bell })
+        Ok(Self { relief: None, runtime: builder.event_interval(TASKS_AT_A_TIME).enable_all().build()?, bell })
     }
 
     pub(crate) fn block_on<F: Future>(&self, future: F) -> F::Output {
         let (mut future, waker) = (pin!(future), Waker::from(self.bell.clone()));
         let mut future = poll_fn(|cx| {
+            self.relief.iter().for_each(|relief| relief.borrow_mut().review());
             self.bell.runtimes.register(cx.waker());
             self.bell.has_rung.store(false, SeqCst);
             future.as_mut().poll(&mut Context::from_waker(&waker))
