@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use tracing::debug;
 
 thread_local! {
-    /// Each node has a network thread of its own, which runs all its connections.
+    /// Each node has a network thread of its own, which runs all that asks for this. Only the QUIC library's tasks leave it.
     static STRETCH: Cell<f64> = const { Cell::new(1.0) };
 }
 

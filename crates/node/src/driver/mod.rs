@@ -221,6 +221,8 @@ impl Driver {
             Ok(()) => {}
         }
         self.network.close().await;
+        // No byte may be sent after the last count of them.
+        crate::turns::end_relief();
         self.storage.files.submit(storage::Task::Paperwork(self.watcher.last_paperwork(self.cause.as_ref())));
         self.admission.save().unwrap_or_else(|error| warn!("{error}"));
         self.storage.close();

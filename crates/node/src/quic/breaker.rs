@@ -18,6 +18,8 @@ use noq::{AsyncTimer, AsyncUdpSocket, Runtime, TokioRuntime};
 use tokio::sync::Notify;
 use tracing::warn;
 
+use crate::turns::spawn_movable;
+
 /// One endpoint's breaker, and the runtime of its tasks.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Breaker(Arc<Trip>);
@@ -52,9 +54,7 @@ impl Breaker {
 impl Runtime for Breaker {
     fn spawn(&self, mut task: BoxFuture<'static, ()>) {
         let task = poll_fn(move |cx| without_poisoning(|| task.poll_unpin(cx)));
-        static N: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-        if N.fetch_add(1, SeqCst) == 0 && std::env::var_os("X_STAY").is_some() { tokio::spawn(self.guard(task).finish()); return; }
-        crate::turns::spawn_movable(self.guard(task).finish().map(drop).boxed());
+        spawn_movable(self.guard(task).finish().map(drop).boxed());
     }
 
     fn new_timer(&self, at: Instant) -> Pin<Box<dyn AsyncTimer>> {

@@ -30,10 +30,17 @@ const SPARE_TURNS: u32 = 8;
 /// a full thread messages would pile up unread.
 const TASKS_AT_A_TIME: u32 = 16;
 
+thread_local! {
+    static RELIEF: RefCell<Option<Relief>> = const { RefCell::new(None) };
+}
+
+/// Ends this thread's second one, if it has that, and the tasks that are there. No task then runs unless this thread waits.
+pub(crate) fn end_relief() {
+    drop(RELIEF.take());
+}
+
 /// It belongs to the thread that made it.
 pub(crate) struct Turns {
-    /// It is dropped first, since its tasks use the runtime's sockets and timers.
-    relief: Option<RefCell<Relief>>,
     runtime: Runtime,
     bell: Arc<Bell>,
 }
@@ -56,7 +63,8 @@ impl Wake for Bell {
 impl Turns {
     pub(crate) fn new() -> io::Result<Self> {
         let turns = Self::alone()?;
-        Ok(Self { relief: Some(Relief::new(turns.runtime.handle().clone()).into()), ..turns })
+        RELIEF.set(Some(Relief::new(turns.runtime.handle().clone())));
+        Ok(turns)
     }
 
     fn alone() -> io::Result<Self> {
@@ -74,19 +82,26 @@ impl Turns {
                 }
             });
         }
-        Ok(Self { relief: None, runtime: builder.event_interval(TASKS_AT_A_TIME).enable_all().build()?, bell })
+        Ok(Self { runtime: builder.event_interval(TASKS_AT_A_TIME).enable_all().build()?, bell })
     }
 
     pub(crate) fn block_on<F: Future>(&self, future: F) -> F::Output {
         let (mut future, waker) = (pin!(future), Waker::from(self.bell.clone()));
         let mut future = poll_fn(|cx| {
-            self.relief.iter().for_each(|relief| relief.borrow_mut().review());
+            RELIEF.with_borrow_mut(|relief| relief.as_mut().map(Relief::review));
             self.bell.runtimes.register(cx.waker());
             self.bell.has_rung.store(false, SeqCst);
             future.as_mut().poll(&mut Context::from_waker(&waker))
         });
         // Once for all, and not at each poll of the QUIC library's tasks.
         without_poisoning(|| self.runtime.block_on(&mut future))
+    }
+}
+
+impl Drop for Turns {
+    fn drop(&mut self) {
+        // Its tasks use this runtime's sockets and timers.
+        end_relief();
     }
 }
 
