@@ -63,7 +63,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [where-the-time-goes](where-the-time-goes.md) | 800 real peers at 400M: each step of an epoch against the limit, and who is last |
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [quic](quic.md) | QUIC beside TCP, a sending rate that puts the household first, and messages that overtake chunks |
-| [network-costs](network-costs.md) | what an owner's network thread costs, timing the way out by itself, and why messages piled up on a full thread |
+| [network-costs](network-costs.md) | what an owner's network thread costs, timing the way out by itself, why messages piled up on a full thread, and a second thread |
 | [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
 | [two-tiers](two-tiers.md) | runs that take strangers: who gets roles, what is believed, and what that costs |

@@ -85,6 +85,6 @@ where promise 4 allows 188, on three seeds of five. With the network charged, th
 
 ## What stands in the way
 
-- **A fibre owner's network thread** is now its largest cost, at 13 core-seconds a GB on those machines, and the simulator does not cap it. Its profile is flat: a quarter in the kernel, a seventh each in QUIC, the protocol and allocation, of which a third is the lab's emulated link. It needs a second thread.
+- **A fibre owner's network thread** is now its largest cost, at 13 core-seconds a GB on those machines, and the simulator does not cap it. Its profile is flat: a quarter in the kernel, a seventh each in QUIC, the protocol and allocation, of which a third is the lab's emulated link. It now has [a second thread](network-costs.md#a-second-thread).
 - **With their networks a member still takes 4.5 core-seconds, and an owner 18,** where the aims were 2.5 and 8. Hashing the state is about two fifths of a step, and Muon is [near its floor](fast-arithmetic.md).
 - A sum is about 55 operations for 16 values, half of them the transforms', and takes 1.6 times what those need on a quiet core. Real gradients' factors add a third to two thirds, which neither the stand-in nor the simulator pays.

@@ -46,7 +46,7 @@ The emulated link now moves its datagrams in batches, and the budget has faster 
 | mimalloc (the commit "Try mimalloc") | 12.3 in the table above, so no better than keeping pages. Peers at 400M took 2 to 12% more memory, and small ones 14%, in one run each |
 | turns of 4 ms, and an acknowledgement for 16 packets or 25 ms ("Try turns of 4 ms, ...") | Run side by side with the present values, the owner gained 2 to 3% and members 15 to 18%. But Linux's usual socket buffer holds 180 packets, which is 2 ms of a gigabit |
 | taking frames without asking the other sources | Within the noise |
-| a second thread | Not needed at these rates, and not built. It would cost every message two more wake-ups |
+| a second thread | Not needed with 48 members. [With 120 it was](#a-second-thread) |
 
 ## Three faults that mattered more than the cost
 
@@ -97,3 +97,33 @@ For 786 Mbit/s it sends 10,800 times a second, so a turn finds only a few packet
 **A member is far from its floor:** 12 to 16 core-seconds a GB, where 0.4 an epoch at 400M would be under 6. A third of its time is waking and tokio, for a few packets each time.
 
 Not measured: a member's cost at 400M on idle cores, real uploads by QUIC against TCP, and the memory of a Python peer. That has an arena for each thread, and [may now keep](one-state.md) up to 0.4 GB more.
+
+## A second thread
+
+Among 128 real peers at 400M, a fibre owner's thread ran 74% of the time while its group summed, at 13 core-seconds a GB. `owner_costs members=120` costs as much, and there one thread no longer fills the link.
+By 722 samples of `perf`, **39% of that thread was the lab's emulated link,** with its system calls. QUIC's tasks were 43%, and the links' 14%. The real peers' share was not measured.
+
+So [QUIC's tasks move](../crates/node/src/turns/relief.rs) to a second thread while the first takes over 85% of a core, and come back when both take under 80%. A peer that is never so busy has no such thread.
+The protocol, the links, all timers and the emulated link stay. A peer that cannot get a whole core stays on one thread, and a second thread that is late gives its tasks back, so overload is still judged by the protocol's own lateness.
+
+Three runs of each in turn, with `owner_cores=2 warm_up_s=4 seconds=3` and four cores for the members. The last three rows are from a version that moved at 70% and back at 50%, and left timers where they were made.
+
+| | Mbit/s, both ways: before | after | core-seconds a GB: before | after |
+| --- | --- | --- | --- | --- |
+| emulated links, 48 members | 757, 759, 733 | 760, 702, 763 | 6.5, 7.7, 6.6 | 6.7, 7.4, 7.8 |
+| 120 members | 479, 543, 603 | **766, 762, 754** | 16.7, 14.4, 13.0 | 11.0, 10.7, 11.5 |
+| 120, a gigabit each way | 1,237, 965, 1,144 | 1,445, 1,896, 1,388 | 6.3, 7.5, 6.9 | 5.4, 6.5, 5.3 |
+| at 70%: emulated links, 120 members | 474, 684, 591 | 734, 744, 763 | 16.4, 11.0, 13.2 | 11.4, 14.1, 14.9 |
+| the kernel's sockets, 120 members | 716, 839, 667 | 836, 833, 820 | 10.5, 5.8, 10.9 | 9.2, 8.7, 10.2 |
+| the kernel's sockets, 24 servers | 3,068, 3,528, 2,728 | 3,452, 3,493, 3,744 | 2.6, 2.3, 2.9 | 3.0, 3.0, 2.8 |
+
+**Much of the gain is the lab's.** On the kernel's sockets, which are the product's, it was an eighth on average, and servers cost 14% more. The present version's runs on those sockets were spoilt by compilers on the same cores.
+They showed no gain: 806, 777 and 393 became 759, 657 and 293 with 120 homes, 868, 1,270 and 1,219 became 1,373, 1,578 and 674 at a gigabit, and 3,358, 2,884 and 2,526 became 3,225, 2,724 and 3,047 with servers.
+
+| tried ("Try a second network thread, with switches") | |
+| --- | --- |
+| moving at 70% | An owner of 48 that one thread served then cost up to 23% more, for nothing |
+| leaving the endpoint's task on the first thread | One run each: 6,000 Mbit/s from servers against 4,193, but 13.7 core-seconds a GB against 11.2 with 120 homes. On the kernel's sockets the second thread seems to be the full one, so this deserves more runs |
+
+The node's tests are too light to move a task, so we also ran them with tasks moved at random. That found bytes sent after a leaving peer's last count of them. The second thread now ends before that count.
+Not measured: a whole swarm, where an owner at 74% moves its tasks only in its bursts.
