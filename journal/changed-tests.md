@@ -826,7 +826,7 @@ After that review, another model read these three.
 
 ## Since 4bbcaec5
 
-A model that wrote none of these changes read the diffs up to a25a6097. It simulated only the honest baseline of `garble`'s test, so other figures are the authors'.
+A model that wrote none of these changes read the diffs up to e3f46369. It simulated only the honest baseline of `garble`'s test, so other figures are the authors'.
 No older fault test's seed, time or limit was changed. *Refused* means that the change should be mended.
 
 | test | what changed and why | verdict |
@@ -849,4 +849,5 @@ No older fault test's seed, time or limit was changed. *Refused* means that the 
 | `test_new_folders.py` | It follows renames | Stricter: their folder must be synced too |
 | Two pinned hashes, and `init`'s estimate | Recorded anew for new arithmetic | As strict. No release has version 3003's codes |
 | `outside/promises.md`. Undeclared | Its verdicts moved to the journal | All 139 promises are unchanged |
+| Five new expected failures | Storms from other seeds: HANG 1760 and HOLE 1761 | Nothing is loosened. Each must fail in its own words |
 | Helpers and fixtures | New fields and arguments | As strict |
