@@ -49,12 +49,14 @@ def smoke(folder: Path) -> None:
     subprocess.run(command("init", folder / "run.toml", "--dir", folder / "run", "--peer", address), check=True)
     # Not every file system shows that the folder is no copy. On Windows a claim also needs the peer to be running.
     is_claimed = subprocess.call(claim := command("claim", "--dir", first_peer)) == 0
+    assert is_claimed or os.name == "nt", "the claim has failed"
+    deadline = time.monotonic() + PATIENCE_S
     helper = subprocess.Popen(command("join", "--dir", first_peer, "--listen", address))
     held: dict[str, dict[int, bytes]] = {"ada": {}, "bob": {}}
     done = threading.Event()
     try:
         while not is_claimed and subprocess.call(claim):
-            assert helper.poll() is None, "the first peer has ended"
+            assert helper.poll() is None and time.monotonic() < deadline, "the first peer takes no claim"
             time.sleep(1)
         with ThreadPoolExecutor() as pool:
             trainers = [pool.submit(train, folder, name, held, done) for name in held]

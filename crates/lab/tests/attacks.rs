@@ -66,6 +66,7 @@ fn spares_an_open_run(how: Attack) {
     assert!(honest.passed(), "{honest}");
     assert!(attacked.passed() && attacked.attacks.is_some() && attacked.checkpoints_saved >= 3, "{attacked}");
     assert!(attacked.epochs_per_hour >= 0.9 * honest.epochs_per_hour, "{attacked}\n{honest}");
+    assert!(how != Attack::Garble || attacked.epoch_s.max <= 2.0 * honest.epoch_s.p50, "{attacked}\n{honest}");
 }
 
 macro_rules! attacks {

@@ -392,3 +392,9 @@ fn two_voters_of_version_3001_stay_backed_after_a_recovery() {
 fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
     play_known_case("HOLE 1761", 93_001_167, "a lie that counts as");
 }
+
+#[test]
+#[should_panic(expected = "known issue LATE 1762")]
+fn the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied() {
+    play_known_case("LATE 1762", 97_000_782, "is not made");
+}
