@@ -851,3 +851,6 @@ No older fault test's seed, time or limit was changed. *Refused* means that the 
 | `outside/promises.md`. Undeclared | Its verdicts moved to the journal | All 139 promises are unchanged |
 | Five new expected failures | Storms from other seeds: HANG 1760 and HOLE 1761 | Nothing is loosened. Each must fail in its own words |
 | Helpers and fixtures | New fields and arguments | As strict |
+
+The three refusals were then mended as the reviewer proposed, and not read again. `garble`'s open run has a bound on its longest epoch, and the smoke test retries only on Windows, with a deadline.
+CI plays seeds 0 to 149 with few trusted peers. That was the first range tried, and none of it fails, so the six seeds that did are still untraced. The two looser tests of batch sizes are as they were.
