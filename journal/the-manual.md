@@ -15,7 +15,7 @@ At 4bbcaec5 the guides had 62,800 words and the README 2,800, by `wc -w`. Most o
 | The outside check's verdicts by commit | [Another](verdicts-by-commit.md). Its 124 promises stay beside the check |
 | All but two tests of each promise | They are still in the suite |
 
-The promises' own words were not changed.
+The guides now have 37,900 words, with those for new features, and the README 1,300. The promises' own words were not changed.
 
 ## What we did not do
 

@@ -178,3 +178,85 @@ The mean epoch's phases: computing 6.1, uploading 11.7, gathering 9.7, drafting 
 
 `trellis` was then rewritten to take half the arithmetic, which one machine showed on a few peers. One machine cannot hold 128 at full size.
 **Do 128 real peers now reach 205 and 420 epochs an hour with it, over 40 epochs and with a tenth killed? Is the corrected simulator within 7%? And with 800, is the slow second epoch gone?**
+
+## 128 real peers again
+
+With `trellis`, 43 machines of eight cores, packets of 1,500 bytes, and a tenth killed in each run. Each row is one run. None broke a promise.
+
+| cluster | code | samples | epochs | an hour | median, longest epoch, s | worth | core-seconds an epoch: median peer, busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the one above | 907d8b55 | 8,192 | about 10 | 230 | 13.4 | | 11.8, 38 |
+| A | 4c69c8ec: the cheaper trellis | 8,192 | 33 | 303 | 11.7, 16.6 | 0.19 | 5.7, 21 |
+| B | **4bbcaec5: before all of it** | 8,192 | 20 | **312** | 11.6, 17.1 | 0.17 | 5.7, 21 |
+| B | ae8d8dc9: shared sums, honest forecasts | 8,192 | 45 | 394 | 8.7, 13.8 | 0.23 | 3.9, 14 |
+| B | **946ffe6d: and a second network thread** | 8,192 | 25 | **386** | 9.1, 14.6 | 0.22 | 3.9, 17 |
+| A | 4c69c8ec | 32,768 | 31 | 189 | 18.3, 41.7 | 0.44 | 7.3, 26 |
+| B | 946ffe6d | 32,768 | 22 | 199 | 17.3, 32.6 | 0.44 | 5.5, 22 |
+
+**Clusters differ as much as our changes do.** B's processors were newer, and there the old code made 312 where nearly the same code had made 230. We had first read 230 to 303 as the trellis's gain, and 230 to 394 as everything's.
+The only fair pair is the two bold rows, which had the same machines, seed and length: **24% more epochs, and 28% more worth.** That is one run of each, not three. The second thread shows no gain here.
+
+The simulator's 406 to 458, with 200 online and nobody killed, is not the same swarm. On A's run, played alike, it was 19% too high. Newcomers on fibre and cable took up to 70 s, and one on DSL 277 s. DSL's samples do not count at 8,192.
+
+## 800 real peers again, at 946ffe6d
+
+As before, on 200 machines like A's. Each is one short run with churn, and broke no promise, though neither had a calm.
+
+| samples | first epoch | the next, s | an hour | before | the limit | worth |
+| --- | --- | --- | --- | --- | --- | --- |
+| 32,768 | 66 s | 25, 20, 31, 24, 22, 20 | 156 | 78 s, 50, and then 21 to 26 | 15.0 s | 0.36 |
+| 8,192 | 58 s | 25, 10, 12, 15, 13, 13, 13, 14, 11 | 257 | 58 s, and then a median 21 at db21311a | 4.2 s | 0.14 |
+
+**The slow second epoch is gone at 32,768, and the settled ones are no quicker than before.** At 8,192 the second still takes twice the others' time. The simulator makes 409 an hour there, so it is 59% too high at this size.
+
+### 32,768 samples
+
+The mean epoch's phases: computing 3.6, uploading 6.5, gathering 11.4, drafting 1.0, fetching 0.6, voting 0.4 s.
+
+| seconds after the last seal | machines | half | 90% | last | the last tenth |
+| --- | --- | --- | --- | --- | --- |
+| found its group | 803 | 1.2 | 1.8 | 18.0 | dsl 29%, dsl-nat 27%; new or disturbed 3% |
+| cut and encoded | 617 | 3.1 | 7.9 | 9.7 | fibre-nat 50%, fibre 44%; new or disturbed 0% |
+| uploaded | 617 | 11.4 | 13.9 | 18.5 | cable 28%, cable-nat 25%; new or disturbed 0% |
+| its group summed | 6 | 14.6 | 18.5 | 18.5 | fibre 100%; new or disturbed 0% |
+| had the update and the seal | 800 | 23.6 | 24.7 | 26.1 | dsl-nat 45%, old-nat 16%; new or disturbed 0% |
+| applied the update | 800 | 24.0 | 25.2 | 28.1 | dsl-nat 37%, old-nat 18%; new or disturbed 0% |
+
+### 8,192 samples
+
+The mean epoch's phases: computing 1.8, uploading 1.8, gathering 7.9, drafting 1.2, fetching 0.4, voting 0.8 s.
+
+| seconds after the last seal | machines | half | 90% | last | the last tenth |
+| --- | --- | --- | --- | --- | --- |
+| found its group | 802 | 1.3 | 2.4 | 6.9 | dsl-nat 23%, cable-nat 19%; new or disturbed 1% |
+| cut and encoded | 333 | 1.2 | 2.1 | 4.1 | fibre-nat 42%, cable-nat 23%; new or disturbed 0% |
+| uploaded | 333 | 5.8 | 7.0 | 9.8 | cable-nat 31%, fibre 24%; new or disturbed 0% |
+| its group summed | 6 | 7.8 | 10.0 | 10.0 | fibre 100%; new or disturbed 0% |
+| had the update and the seal | 799 | 15.4 | 16.1 | 19.5 | dsl-nat 39%, old-nat 18%; new or disturbed 0% |
+| applied the update | 799 | 15.7 | 16.6 | 20.0 | dsl-nat 37%, old-nat 18%; new or disturbed 0% |
+
+| % of the time, up to the 90% (and of the last tenth) | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| found its group | 19 (16) | 21 (17) | 8 (8) | 34 (29) | 15 (19) | 2 (4) | 44 (46) |
+| cut and encoded | 45 (51) | 22 (23) | 10 (14) | 25 (19) | 8 (9) | 12 (13) | 34 (30) |
+| uploaded | 20 (18) | 37 (41) | 10 (11) | 71 (64) | 12 (16) | 10 (7) | 20 (25) |
+| its group summed | 26 (24) | 80 (80) | 12 (7) | 50 (58) | 23 (18) | 2 (0) | 14 (15) |
+| had the update and the seal | 10 (5) | 24 (15) | 7 (7) | 37 (26) | 17 (22) | 0 (1) | 47 (56) |
+| applied the update | 97 (95) | 23 (14) | 19 (18) | 45 (28) | 7 (5) | 16 (16) | 2 (3) |
+
+| % of whole epochs | arithmetic | network's thread | that, queued for a core | sending | receiving | on disk | waiting | of it in computing | of it in uploading | of it in gathering | of it in drafting | of it in fetching | of it in voting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cable | 14 | 28 | 7 | 47 | 16 | 6 | 39 | 3 | 2 | 26 | 4 | 2 | 2 |
+| cable-nat | 12 | 15 | 5 | 25 | 6 | 6 | 58 | 6 | 2 | 37 | 6 | 2 | 4 |
+| dsl | 8 | 17 | 6 | 41 | 30 | 6 | 41 | 3 | 4 | 26 | 4 | 2 | 2 |
+| dsl-nat | 8 | 13 | 4 | 24 | 28 | 6 | 52 | 6 | 5 | 30 | 4 | 2 | 4 |
+| fibre | 31 | 64 | 13 | 54 | 19 | 6 | 18 | 2 | 1 | 10 | 2 | 1 | 2 |
+| fibre-nat | 16 | 22 | 5 | 23 | 3 | 6 | 56 | 5 | 2 | 38 | 6 | 2 | 4 |
+| old-nat | 9 | 13 | 5 | 15 | 6 | 6 | 68 | 8 | 6 | 41 | 7 | 2 | 4 |
+
+### What stands in the way now
+
+- **Five seconds pass between the last group's sum and the median peer's seal,** at both batches. With 128 peers that is 1.3 s. So at 800 the second level, the steps and their spreading are the largest piece. It was not traced.
+- **Sound owners are replaced again:** 38 and 20 as collapsed, where the last run had about ten, and 143 and 293 shards were reset. Dialable fibre's network threads run 80% of the time while groups sum. That may be the cause of the first point.
+- **Undialable fibre still sums nothing,** and waits for 56% of an epoch.
+- The first epoch still takes a minute.
