@@ -27,7 +27,7 @@ def confirmed_amendments_hold_from_their_epoch(history: History) -> Iterator[str
             continue
         counted, change, allowed = history.counted(seal), history.change(seal), _in_force(history, seal["epoch"])
         met = [it for it in allowed if len(counted) >= it["target"]]
-        if change and not history.is_muon and all(batches for _, batches in counted):
+        if change and not (history.is_muon or history.is_open) and all(batches for _, batches in counted):
             met = [it for it in met if is_mean(it, seal, counted, *change)]
         if not met:
             wanted = {name: allowed[0].get(name) for name in ("lr", "target", "clip_norm")}

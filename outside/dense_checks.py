@@ -102,7 +102,7 @@ def dense_steps_have_each_contribution_by_its_weight(history: History) -> Iterat
         gains.append(amount / share_without_factors(seal))
         if not (gains[-1] > 0.8 and amount < 1 + BIAS):
             yield f"epoch {seal['epoch']} has {amount:.2f} of Muon's exact step"
-    if is_trellis:
+    if is_trellis or history.of("mixed_formats"):
         mixes = [{round(_samples(it) / it["weight"], 2) for it in seal["contributions"]} for seal in history.updates]
         if not gains or sum(len(it) > 1 for it in mixes) < 3:
             yield "hardly an epoch has mixed formats, so the case has not tested those"

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from .client import Workload
 from .hard_cases import at_home, begin
 from .history_cases import reunite
-from .step_cases import FAULTS, owners, strike
+from .step_cases import FAULTS, black_out_and_return_in_parts, owners, strike
 from .swarm import Stuck, Swarm
 
 LOCAL_HEIGHT = 192
@@ -112,7 +112,24 @@ def trellis_storm(swarm: Swarm) -> None:
     strike_endings(swarm, 56)
 
 
-def local_storm(swarm: Swarm) -> None:
+def mixed_formats(swarm: Swarm) -> None:
+    """Short rounds on uneven links, one with a cap. Odd seeds have `factored`. A keeper is frozen, then all go off."""
+    swarm.optimizer, codec = "muon", ("trellis", "factored")[swarm.seed % 2]
+    swarm.workloads = {it: Workload(batch=(8, 13, 4)[it % 3], batch_s=0.5, is_dense=True) for it in range(6)}
+    swarm.workloads[3].caps = {"max_monthly_bytes": 10**12}
+    peers = swarm.create(6, target=56, staleness=swarm.seed // 2 % 2, every=3, is_dense=True, codec=codec)
+    swarm.record.write("mixed_formats")
+    for peer, mbit in zip(peers, [100, 100, 40, 20, 4, 2], strict=True):
+        swarm.network.limit(peer, mbit, 300)
+    begin(swarm, peers, saved=6)
+    for fault in FAULTS[:2]:
+        await_the_ending(swarm, 56)
+        strike(swarm, fault, [swarm.chance.choice(owners(swarm))])
+    swarm.calm()
+    black_out_and_return_in_parts(swarm)
+
+
+def begin_local_steps(swarm: Swarm) -> None:
     """Five unequal PyTorch loops take local steps, and two cannot be dialled. With odd seeds they have momentum."""
     swarm.optimizer = "local"
     for peer, batch_s in enumerate([0.15, 0.3, 0.3, 0.2, 0.9]):
@@ -121,7 +138,17 @@ def local_storm(swarm: Swarm) -> None:
     peers = swarm.create(5, target=400, height=LOCAL_HEIGHT, staleness=0, named=3, every=2, local=local)
     at_home(swarm, peers[3:])
     begin(swarm, peers, saved=4)
+
+
+def local_storm(swarm: Swarm) -> None:
+    begin_local_steps(swarm)
     strike_endings(swarm, 400)
+
+
+def local_power_offs(swarm: Swarm) -> None:
+    begin_local_steps(swarm)
+    for _ in range(2):
+        black_out_and_return_in_parts(swarm)
 
 
 PREVIEW_CASES: dict[str, Callable[[Swarm], None]] = {
@@ -129,5 +156,7 @@ PREVIEW_CASES: dict[str, Callable[[Swarm], None]] = {
     "previews-in-groups": previews_in_groups,
     "hidden-keepers": hidden_keepers,
     "trellis-storm": trellis_storm,
+    "mixed-formats": mixed_formats,
     "local-storm": local_storm,
+    "local-power-offs": local_power_offs,
 }

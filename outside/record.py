@@ -12,7 +12,7 @@ Event = dict[str, Any]
 
 class Record:
     def __init__(self, folder: Path) -> None:
-        self.states = folder / "states"
+        self.folder, self.states = folder, folder / "states"
         self.states.mkdir(parents=True, exist_ok=True)
         self._path = folder / "record.jsonl"
         self._file = os.open(self._path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)

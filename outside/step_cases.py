@@ -40,14 +40,14 @@ def strike(swarm: Swarm, fault: str, struck: list[int]) -> None:
         swarm.start(struck)
 
 
-def strike_owners(swarm: Swarm) -> None:
+def strike_owners(swarm: Swarm, victims: Callable[[Swarm], list[int]] = owners) -> None:
     """Each kind of fault in turn. A disk is replaced only once a checkpoint has been saved since the last."""
     for peer in swarm.peers:
         swarm.copy_disk(peer)
     chance, end, strikes, safe_from = swarm.chance, time.monotonic() + swarm.duration_s, 0, 0
     while time.monotonic() < end:
         swarm.hold(chance.uniform(2, 6))
-        fault, found = FAULTS[strikes % len(FAULTS)], owners(swarm)
+        fault, found = FAULTS[strikes % len(FAULTS)], victims(swarm)
         loses_disk = fault in ("old", "empty")
         if not found or (loses_disk and swarm.saved() <= safe_from):
             continue
@@ -59,6 +59,20 @@ def strike_owners(swarm: Swarm) -> None:
     reunite(swarm)
     for peer in swarm.peers:
         swarm.command("audit", str(swarm.disk(peer)))
+
+
+def black_out_and_return_in_parts(swarm: Swarm) -> None:
+    """All machines lose their power. Two come back, later all but one, who must train and save, and then that one."""
+    peers = swarm.chance.sample(list(swarm.running), len(swarm.running))
+    swarm.hold(swarm.chance.uniform(0, 3))
+    swarm.power_off()
+    swarm.launch(peers[:2])
+    swarm.hold(25)
+    swarm.launch(peers[2:-1])
+    swarm.calm()
+    swarm.launch(peers[-1:])
+    swarm.calm()
+    swarm.export()
 
 
 def owners_storm(swarm: Swarm) -> None:

@@ -10,12 +10,13 @@ from .checker import Check, History
 
 LEAST_COSINE = 0.5
 """A coded step follows its gradient only roughly. One that was made of other batches would have about 0."""
+LEAST_DISTINCT = 0.98
 
 
 def owners_steps_follow_their_own_branchs_gradients(history: History) -> Iterator[str]:
     """A step moves only the columns of its own epoch and of its ancestors', and its own against the mean gradient."""
-    cosines = []
-    for seal in history.updates if history.is_muon and not history.of("run")[0].get("is_dense") else []:
+    cosines, has_ledger = [], not history.is_real and not history.of("run")[0].get("is_dense")
+    for seal in history.updates if history.is_muon and has_ledger else []:
         if history.matrix is None or history.change(seal) is None:
             continue
         step = history.matrix(history.seals[seal["parent"]]["state"]) - history.matrix(seal["state"])
@@ -61,7 +62,22 @@ def a_restart_costs_no_download(history: History) -> Iterator[str]:
             yield f"at {it['t']:.1f} s peer {it['peer']} had received {it['received'] / 1e6:.0f} MB since its restart"
 
 
+def a_pass_repeats_hardly_a_row(history: History) -> Iterator[str]:
+    """In the final history's first pass, or as much as there was, if the data set has a hundred targets of rows."""
+    run, final = history.of("run")[0], history.final[1]
+    if run.get("rows", 0) < 100 * run["target"] or history.rolled_back:
+        return
+    rows: list[int] = []
+    for seal in sorted(history.updates, key=lambda it: it["epoch"]):
+        if seal["state"] and not final.lacks(history.state(seal["state"])):
+            rows += [row for span in seal.get("rows", ()) for row in span]
+            rows += [it[0]["rows"][it[0]["ids"].index(sample)] for sample, it in history.counted(seal) if it]
+    if (distinct := len(set(first := rows[: run["rows"]]))) < LEAST_DISTINCT * len(first):
+        yield f"only {distinct} of the first {len(first)} rows are distinct"
+
+
 STEP_CHECKS: list[Check] = [
+    a_pass_repeats_hardly_a_row,
     a_restart_costs_no_download,
     owners_steps_follow_their_own_branchs_gradients,
     answers_are_sealed_states,

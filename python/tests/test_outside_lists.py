@@ -10,7 +10,7 @@ from outside.strict import STRICT
 
 def test_no_promise_has_been_dropped():
     listed = re.findall(r"(?m)^\| ([BDL]\d+) \|", (SCRIPTS.parent / "promises.md").read_text(encoding="utf-8"))
-    at_least = {f"{kind}{it + 1}" for kind, count in {"B": 22, "D": 61, "L": 14}.items() for it in range(count)}
+    at_least = {f"{kind}{it + 1}" for kind, count in {"B": 22, "D": 124, "L": 19}.items() for it in range(count)}
     assert at_least - set(listed) == set()
     assert len(listed) == len(set(listed))
 
