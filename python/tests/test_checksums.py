@@ -4,7 +4,7 @@ import pytest
 import torch
 from standin_card import StandInCard
 from swarmstep.model import devices
-from swarmstep.model.checksums import Checksums
+from swarmstep.model.checksums import COLUMNS, Checksums
 
 TENSORS = {
     "one value": lambda: torch.rand(()),
@@ -33,3 +33,13 @@ def test_a_change_of_its_first_middle_or_last_value_is_noticed_until_it_is_undon
         assert sums.differ(card)
         tensor[place] = before
         assert not sums.differ(card)
+
+
+def test_a_processor_notices_that_two_large_tensors_or_two_stretches_of_one_have_changed_places():
+    tensors = [torch.rand(2, 2 * COLUMNS * 64) for _ in range(2)]
+    sums, first = Checksums(tensors), tensors[0].clone()
+    tensors[0].copy_(first.flip(0))
+    assert sums.differ()
+    tensors[0].copy_(tensors[1])
+    tensors[1].copy_(first)
+    assert sums.differ()

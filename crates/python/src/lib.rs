@@ -5,6 +5,7 @@
 //! or hold up the interpreter.
 
 mod calls;
+mod checksum;
 mod chunker;
 mod describe;
 mod desk;
@@ -72,6 +73,8 @@ fn call_without_handlers(py: Python<'_>, work: Py<PyAny>) -> PyResult<()> {
 mod _core {
     #[pymodule_export]
     use super::{call_without_handlers, command, fingerprint};
+    #[pymodule_export]
+    use crate::checksum::checksum;
     #[pymodule_export]
     use crate::jobs::{
         cap_renews, data_sets, default_folder, keep_limits, note_absence, parse_cap, preview, replace_file, status_of,

@@ -7,12 +7,11 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from .. import _core
 from . import devices
 
 COLUMNS = 1021
-"""A large tensor's words are dealt into so many sums. That is prime, so that no flip or transposition keeps them."""
-BLOCK_ROWS = 64
-"""A processor adds down whole columns at a third of its memory's speed, and down so many rows at all of it."""
+"""On a card a large tensor's words are dealt into so many sums. It is prime, so no flip or transposition keeps them."""
 COPIED_WORDS = 2048
 """A tensor up to this size is compared with a copy, as all those take one call together."""
 
@@ -23,7 +22,7 @@ class Checksums:
     """Of some tensors' bits as they are now. Comparing reads each once, on its own device."""
 
     _first: list[Tensor]
-    _first_on_host: bytes
+    _first_on_host: tuple[bytes, int]
 
     def __init__(self, tensors: Sequence[Tensor]) -> None:
         self._tensors = tensors
@@ -37,32 +36,33 @@ class Checksums:
 
     def renew(self) -> None:
         """They have been written to on purpose."""
-        self._first, self._first_on_host = self._current(), b"".join(self._on_host)
+        self._first, self._first_on_host = self._current(), self._current_on_host()
 
     def note_move(self) -> None:
         """A tensor has been given other memory."""
         self._groups: dict[tuple[torch.device, torch.dtype], tuple[list[Tensor], list[Tensor]]] = {}
         self._opaque: list[Tensor] = []
-        self._on_host: list[Any] = []
+        self._joined: list[Any] = []
+        self._hashed: list[Any] = []
         for tensor in self._tensors:
             if (words := _words(tensor.detach())) is None:
                 self._opaque.append(tensor)
                 continue
-            whole = len(words) - len(words) % COLUMNS if len(words) > COPIED_WORDS else 0
-            rest = [words[whole:]] if whole < len(words) else []
-            if isinstance(devices.at(words.device), devices.Processor):
-                # Joining bytes takes a tenth of the time of joining tensors.
-                self._on_host += [np.from_dlpack(it).data for it in rest]
-                rest = []
-            if rest or whole:
+            if not isinstance(devices.at(words.device), devices.Processor):
+                whole = len(words) - len(words) % COLUMNS if len(words) > COPIED_WORDS else 0
                 copied, added = self._groups.setdefault((words.device, words.dtype), ([], []))
-                copied += rest
-                added += _blocks(words[:whole].view(-1, COLUMNS))
+                copied += [words[whole:]] if whole < len(words) else []
+                added += [words[:whole].view(-1, COLUMNS)] if whole else []
+            elif len(words) > COPIED_WORDS:
+                self._hashed.append(np.from_dlpack(words).view(np.uint8))
+            else:
+                # Joining bytes takes a tenth of the time of joining tensors.
+                self._joined.append(np.from_dlpack(words).data)
 
     def differ(self, card: torch.device | None = None) -> Tensor | bool:
         """The answer is left on the `card`, so that the host does not wait for it."""
         flags = []
-        if b"".join(self._on_host) != self._first_on_host or len(current := self._current()) != len(self._first):
+        if self._current_on_host() != self._first_on_host or len(current := self._current()) != len(self._first):
             return True
         for now, first in zip(current, self._first, strict=True):
             if (now.device, now.dtype, now.shape) != (first.device, first.dtype, first.shape):
@@ -73,18 +73,13 @@ class Checksums:
                 return True
         return torch.stack(flags).any() if flags else False
 
+    def _current_on_host(self) -> tuple[bytes, int]:
+        return b"".join(self._joined), _core.checksum(self._hashed) if self._hashed else 0
+
     def _current(self) -> list[Tensor]:
         groups = self._groups.items()
-        sums = [
-            torch.cat([*copied, *(it.sum(1, dtype=kind).sum(0, dtype=kind) for it in added)])
-            for (_, kind), (copied, added) in groups
-        ]
+        sums = [torch.cat([*copied, *(it.sum(0, dtype=kind) for it in added)]) for (_, kind), (copied, added) in groups]
         return sums + [it.detach().to_dense().float().view(torch.int32).sum().reshape(1) for it in self._opaque]
-
-
-def _blocks(rows: Tensor) -> list[Tensor]:
-    whole = len(rows) - len(rows) % BLOCK_ROWS
-    return [it for it in (rows[:whole].view(-1, BLOCK_ROWS, COLUMNS), rows[None, whole:]) if it.numel()]
 
 
 def _words(tensor: Tensor) -> Tensor | None:
