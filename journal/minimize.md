@@ -75,14 +75,33 @@ As shares of the training thread's processor time, in one run each, on one core 
 The aim was 2%. By these figures distilgpt2 meets it from about 350 tokens a batch. It is missed for toys. A checksum reads the parameters once at the memory's speed, which was 10 GB/s there.
 For the small Llama, comparing members without a walk and joining small tensors as bytes took the whole from 4.8% to 2.3%.
 
-No real card has been tried. On the stand-in, a batch waits for nothing unless the run averages buffers that change, or the peer has several ranks or devices.
+**The checksum has since become 2.3 times as fast.** PyTorch's sums down columns read 6 GB/s on a busy core where a plain loop in C read 16. [A hash of our own](../crates/python/src/checksum.rs) reads 14, and also sees a move by any distance.
+
+| distilgpt2's shape, tokens a batch | 8 × 32 | 8 × 16 | 8 × 8 | 4 × 8 | 1 × 8 |
+| --- | --- | --- | --- | --- | --- |
+| before, as a share of the batch's processor time; three runs in turns | 1.6 to 2.2% | 2.9 to 3.3% | 3.9 to 4.8% | 5.4 to 5.5% | 6.5 to 7.0% |
+| now | 0.8 to 0.9% | 1.3 to 1.4% | 1.9 to 2.5% | 2.3 to 2.6% | 2.9 to 4.2% |
+
+So with the trials the aim is met from about 100 tokens a batch, **and is still missed below that, and for toys.** It is now one reading at the memory's speed, so only checking less often would meet it there, and that let an edit pass before (below).
+XXH3 read only 5 GB/s in a development build. Several streams at once gained a fifth in C, and prefetching nothing.
+
+## Norm layers on a card
+
+The host turned BatchNorm's new statistics into parts of the gradient, and so waited for each batch. Now the buffers travel behind the verdict, in the same copy, and that arithmetic is [a pure function](../python/swarmstep/model/changes.py)
+of them and of the state that the batch began from. It runs when the copy has arrived, and adds to a part of the sum that lies on the host. The node hears of the buffers' growth with the sum, and no longer with each batch.
+
+- The card leaves out a batch whose statistics are not finite or are over the limit. What the host then works out can be larger still. If that is over the limit, the gradient has been added already, so the whole sum is dropped.
+- Doing the arithmetic on the card would have been a second copy of it, in `float64`, with a dozen launches for each layer.
+
+No real card has been tried. On the stand-in, a batch now waits for nothing unless the run lists buffers under `averaged`, or the peer has local steps, or several ranks or devices. A listed buffer's change is handed in again by later batches,
+which must know whether its own was sound. With `momentum=None`, PyTorch's BatchNorm itself waits.
 
 ## Edited parameters
 
 The old code compared parameters in full only now and then, and relied on counts of writes, samples and a patch of `.data` in between. An edit that was undone in time passed.
 Now every batch is followed by a checksum, on the device, and its flag goes into the same verdict as a NaN. That deleted the comparison on the thread that hands sums over.
-Small tensors are joined and compared with a copy, and the words of large ones are dealt into 1,021 sums. Only a move by a multiple of that many words is not seen.
-A first version summed rows of 4 kB, and a reviewer objected that it missed any move within a row. The costs above are that version's. On 313 MB, its sums took 36 ms, whole columns 155, and columns in blocks of 64 rows 33.
+Small tensors are joined and compared with a copy, and on a card the words of large ones are dealt into 1,021 sums. Only a move by a multiple of that many words is not seen there.
+A first version summed rows of 4 kB, and a reviewer objected that it missed any move within a row. The first table of costs is that version's. On 313 MB, its sums took 36 ms, whole columns 155, and columns in blocks of 64 rows 33.
 
 ## What was tried, and failed
 

@@ -13,7 +13,7 @@ import torch
 from runs import wait_until
 from standin_card import RealCard, StandInCard
 from swarmstep.model import devices
-from swarmstep.training import learner, verdict
+from swarmstep.training import learner, sums, verdict
 from swarmstep.training.objective import is_experimenting
 from torch import nn
 
@@ -244,6 +244,74 @@ def test_a_buffer_that_batches_begin_to_change_is_refused_before_one_of_them_cou
     loop.begin()
     loop.go_to(2)
     loop.assert_is_sgd()
+
+
+class Normed(nn.Module):
+    """Its layers see the rows themselves, so that their statistics do not depend on the weights."""
+
+    def __init__(self):
+        super().__init__()
+        self.norms = nn.ModuleList(
+            [nn.BatchNorm1d(2), nn.BatchNorm1d(2, momentum=0.01), nn.InstanceNorm1d(2, track_running_stats=True)]
+        )
+        self.head = nn.Linear(3, 1)
+
+    def loss(self, rows):
+        inputs = TEXT[rows].view(-1, 2, 3).to(self.head.weight, non_blocking=True)
+        loss = self.head(sum(norm(inputs) for norm in self.norms)).float().square().mean()
+        return loss, len(rows)
+
+
+def begin_normed(office, card, dtype=torch.float32):
+    """A peer by itself, after three batches that all have the same rows. An epoch is 12."""
+    office.init(Normed(), SGD.replace("0.5", "0.001"), rows=len(TEXT), target_samples=24, codec="f32", batch_size=2)
+    optimizer = office.first(model := Normed().to(card.place, dtype))
+    batches = optimizer.minimize(Normed.loss, range(len(TEXT)), 2, collate=lambda _: [0, 1])
+    next(batches), next(batches), next(batches)
+    return optimizer, model, batches
+
+
+@pytest.mark.parametrize(("dtype", "rtol"), [(torch.float32, 1e-4), (torch.bfloat16, 2e-2)])
+def test_no_step_waits_for_norm_layers_and_their_statistics_are_those_of_one_process(office, card, dtype, rtol):
+    optimizer, model, batches = begin_normed(office, card, dtype)
+    with card.forbidding_waits():
+        next(batches), next(batches), next(batches)
+    while optimizer.epoch < 2:
+        next(batches)
+    alone = Normed()
+    for _ in range(12 * optimizer.epoch):
+        alone.loss([0, 1])
+    for (name, ours), theirs in zip(model.named_buffers(), alone.buffers(), strict=True):
+        torch.testing.assert_close(ours.cpu().to(theirs), theirs, rtol=rtol, atol=0, msg=name)
+
+
+@pytest.mark.parametrize(
+    ("garbage", "reason", "costs_its_sum"),
+    [(torch.nan, "not_finite", False), (1e30, "too_large", False), (5e15, "too_large", True)],
+)
+def test_statistics_that_turn_out_unsound_after_their_step_never_reach_the_run(
+    office, card, garbage, reason, costs_its_sum
+):
+    optimizer, model, batches = begin_normed(office, card)
+    hook = model.norms[0].register_forward_hook(lambda norm, _, out: (norm.running_mean.data.fill_(garbage), out)[1])
+    with pytest.warns(UserWarning, match="a batch was dropped"):
+        with card.forbidding_waits():
+            next(batches)
+        hook.remove()
+        while optimizer.epoch < 2:
+            next(batches)
+    assert 0 < model.norms[0].running_mean.min() <= model.norms[0].running_mean.max() < WIDTH
+    assert (optimizer.status()["drop_reasons"][reason] > 1) == costs_its_sum
+
+
+def test_the_node_hears_of_garbage_in_statistics_that_are_read_late(office, card, monkeypatch):
+    growths, growth = [], sums.Sum.buffer_growth
+    _, model, batches = begin_normed(office, card)
+    monkeypatch.setattr(sums.Sum, "buffer_growth", lambda total: growths.append(growth(total)) or growths[-1])
+    model.norms[0].register_forward_hook(lambda norm, _, out: (norm.running_mean.data.fill_(1e6), out)[1])
+    while not growths:
+        next(batches)
+    assert growths[0] > 1e6
 
 
 def test_a_new_state_does_not_hide_an_edit_of_a_frozen_parameter(office, card):

@@ -116,7 +116,7 @@ impl Gradient for Share {
     }
 
     fn buffer_growth(&self) -> f32 {
-        if let Self::Held(held) = self { held.buffer_growth() } else { 1.0 }
+        if let Self::Held(held) = self { held.buffer_growth } else { 1.0 }
     }
 
     fn length(&self) -> Option<f32> {

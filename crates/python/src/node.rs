@@ -248,18 +248,16 @@ impl PyNode {
     }
 
     /// Answers the turn with a batch whose gradient the caller adds up itself. Gives its number, if it has samples.
-    /// For `buffer_growth`, see [`Gradient::buffer_growth`](swarmstep_node::Gradient::buffer_growth).
     fn announce(
         &self,
         ids: Ids,
         fingerprint: Option<u64>,
         loss: Option<f32>,
         weight: Option<f64>,
-        buffer_growth: f32,
     ) -> PyResult<Option<Serial>> {
         let sums = &self.running()?.desk.sums;
         let hold = |computed: &Computed, state| {
-            let (serial, held) = sums.announce(computed.clone(), state, buffer_growth);
+            let (serial, held) = sums.announce(computed.clone(), state);
             (serial, Share::Held(held))
         };
         Ok(self.answer(ids, fingerprint, outcome(loss, weight)?, hold))
@@ -289,17 +287,18 @@ impl PyNode {
 
     /// Says which batches that sum has, each with its loss and weight. No others count. Then calls `download`, which
     /// writes the sum while the node encodes it. If that raises, none of the sum counts.
-    /// For `length`, see [`Gradient::length`](swarmstep_node::Gradient::length).
-    #[pyo3(signature = (batches, download, length=None))]
+    /// For `buffer_growth` and `length`, see [`Gradient`](swarmstep_node::Gradient).
+    #[pyo3(signature = (batches, download, buffer_growth=1.0, length=None))]
     fn deliver_sum(
         &self,
         batches: Vec<(Serial, Option<f32>, Option<f64>)>,
         download: Bound<'_, PyAny>,
+        buffer_growth: f32,
         length: Option<f32>,
     ) -> PyResult<()> {
         let outcomes = batches.into_iter().map(|(serial, loss, weight)| Ok((serial, outcome(loss, weight)?)));
         let sums = &self.life()?.desk.sums;
-        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?, length);
+        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?, buffer_growth, length);
         let written = download.call0().map(drop);
         download.py().detach(|| sums.end_delivery(written.is_ok()));
         written

@@ -46,6 +46,7 @@ struct Account {
 struct Delivery {
     chunks: Option<Receiver<Vec<f32>>>,
     outcomes: HashMap<Serial, Outcome>,
+    buffer_growth: f32,
     length: Option<f32>,
 }
 
@@ -74,14 +75,12 @@ impl Sums {
     }
 
     /// Numbers a batch that was computed on `state`, and gives the node's handle on it.
-    pub fn announce(self: &Arc<Self>, computed: Computed, state: Hash, buffer_growth: f32) -> (Serial, HeldSum) {
+    pub fn announce(self: &Arc<Self>, computed: Computed, state: Hash) -> (Serial, HeldSum) {
         let mut account = self.account();
         account.announced += 1;
-        let batches = vec![Announced { serial: account.announced, computed, state, buffer_growth }];
-        (
-            account.announced,
-            HeldSum { sums: self.clone(), serial: account.announced, batches, chunks: None, length: None },
-        )
+        let (sums, serial) = (self.clone(), account.announced);
+        let batches = vec![Announced { serial, computed, state }];
+        (serial, HeldSum { sums, serial, batches, chunks: None, buffer_growth: 1.0, length: None })
     }
 
     /// Waits a moment for the node to say which sum a batch belongs to, if to any.
@@ -109,12 +108,12 @@ impl Sums {
 
     /// The sum that was cut has the batches with these `outcomes`. Its values follow, and then
     /// [`end_delivery`](Self::end_delivery) must.
-    pub fn begin_delivery(&self, outcomes: HashMap<Serial, Outcome>, length: Option<f32>) {
+    pub fn begin_delivery(&self, outcomes: HashMap<Serial, Outcome>, buffer_growth: f32, length: Option<f32>) {
         let (chunker, chunks) = Chunker::new(&self.charter.model);
         *self.chunker() = Some(chunker);
         self.change(|account| {
             if account.cut.take().is_some() {
-                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes, length });
+                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes, buffer_growth, length });
             }
         });
     }
@@ -139,7 +138,6 @@ struct Announced {
     serial: Serial,
     computed: Computed,
     state: Hash,
-    buffer_growth: f32,
 }
 
 /// A batch, or a pile of them, whose gradient Python has.
@@ -148,6 +146,8 @@ pub struct HeldSum {
     serial: Serial,
     batches: Vec<Announced>,
     chunks: Option<Receiver<Vec<f32>>>,
+    /// See [`Gradient::buffer_growth`](swarmstep_node::Gradient::buffer_growth).
+    pub buffer_growth: f32,
     /// See [`Gradient::length`](swarmstep_node::Gradient::length).
     pub length: Option<f32>,
 }
@@ -173,9 +173,9 @@ impl HeldSum {
     pub fn revise(&mut self, announced: &Contribution) -> Option<Contribution> {
         let is_awaited = |account: &mut Account| account.delivered.is_none() && !account.has_ended;
         let waited = self.sums.changed.wait_while(self.sums.account(), is_awaited);
-        let Delivery { chunks, outcomes, length } =
+        let Delivery { chunks, outcomes, buffer_growth, length } =
             waited.unwrap_or_else(PoisonError::into_inner).delivered.take().unwrap_or_default();
-        (self.chunks, self.length) = (chunks, length);
+        (self.chunks, self.buffer_growth, self.length) = (chunks, buffer_growth, length);
         let is_as_announced =
             |batch: &Announced| outcomes.get(&batch.serial) == Some(&(batch.computed.loss, batch.computed.weight));
         if self.batches.iter().all(is_as_announced) {
@@ -190,10 +190,6 @@ impl HeldSum {
         let mut by_state = self.batches.chunk_by(|one, other| one.state == other.state);
         let revised = by_state.try_fold(empty.clone(), |sum, batches| sum.with(&as_one(batches), batches[0].state));
         Some(revised.unwrap_or(empty))
-    }
-
-    pub fn buffer_growth(&self) -> f32 {
-        self.batches.iter().map(|batch| batch.buffer_growth).sum::<f32>() / self.batches.len() as f32
     }
 
     pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<f32>> {

@@ -1,33 +1,33 @@
 """The buffers that a run averages, such as BatchNorm's statistics. crates/tensor/src/buffers.rs has the run's side."""
 
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _BatchNorm, _NormBase
 
 from .. import _core
 from ..errors import ModelMismatchError
 from ..peer.records import Run, Tensor, Values
 from . import norms, queues
+from .changes import FACTOR, Changes, Exact, Layer, Share, Start, changes, ratio
 from .inventory import Slot, real_view
 
-FACTOR = 2.0**-40
-"""Multiplies what is handed in, and cancels in the step. So a variance of 1e15 is still within `gradient_limit`."""
 MOST_STATES_WAITED = 20
 """A change that so many new states have not taken up is given up."""
 MOST_REPEATED_GROWTH = 100
 """A larger change may be one batch's garbage, for which every batch that handed it in again would be left out."""
 
 
-class Changes(NamedTuple):
-    """What a batch has made of the averaged buffers."""
+class Unread(NamedTuple):
+    """What a batch has made of the norm layers' buffers, while only its card knows."""
 
-    parts: list[tuple[int, Values]]
-    """Parts of a gradient, by their offsets. Each begins with its buffer's flag."""
-    growth: float
-    """How many times larger than the state's they are. Garbage here need not show in the gradient's norm."""
+    values: torch.Tensor
+    peak: torch.Tensor
+    """The largest magnitude among the buffers, as it would be handed in."""
+    changes: Callable[[Values], Changes]
+    """Of the `values`, once the host has them. It may be called at any time, and on any thread."""
 
 
 class AveragedBuffers:
@@ -43,12 +43,14 @@ class AveragedBuffers:
         self._buffers = [_Buffer(tensor, slot, flags[tensor.name]) for tensor, slots in pairs for slot in slots]
         self._listed = set(run.listed_buffers)
         self._largest = run.gradient_limit / FACTOR
-        self._changed: dict[int, NDArray[np.float64]] = {}
+        self._changed: dict[int, Exact] = {}
         """What the batch has made of the buffers that it changed, by their offsets."""
         self._norms: dict[_NormBase, dict[str, _Buffer]] = {}
         for buffer in self._buffers:
             if isinstance(buffer.slot.owner, _NormBase):
                 self._norms.setdefault(buffer.slot.owner, {})[buffer.slot.key] = buffer
+        self._in_norms = [it for buffers in self._norms.values() for it in buffers.values()]
+        self._are_norms_in_range = True
         self._calls: dict[_NormBase, norms.Calls] = {}
         self._numbers: dict[int, dict[str, int]] = {}
         """By their module's id, the plain integers as they were before the batch. One may point into a queue."""
@@ -60,6 +62,9 @@ class AveragedBuffers:
     def load(self, plane: _core.Plane) -> None:
         for buffer in self._buffers:
             buffer.load(plane)
+        self._are_norms_in_range = all(
+            np.abs(it.start().state).max(initial=0) <= self._largest for it in self._in_norms
+        )
 
     def restore(self) -> None:
         for buffer in self._buffers:
@@ -79,7 +84,7 @@ class AveragedBuffers:
         self._refuse_resized()
         self._changed = self._read_changed()
         for buffer in self._buffers:
-            if buffer.place.offset in self._changed and np.abs(buffer.state()).max() > self._largest:
+            if buffer.place.offset in self._changed and np.abs(buffer.start().state).max() > self._largest:
                 raise ModelMismatchError(
                     f"the buffer {buffer.place.name} has a value beyond {self._largest:.2g}, which cannot be averaged: "
                     "have the organiser begin it with smaller ones, or list it under `unshared_buffers`"
@@ -89,16 +94,30 @@ class AveragedBuffers:
                 is_sound = np.abs(values).max() <= self._largest
                 buffer.pending, buffer.states_waited = values if is_sound else None, 0
 
-    @property
-    def are_constant(self) -> bool:
-        """Whether none may change, in a run whose organiser lists those that do."""
-        return len(self._unlisted()) == len(self._buffers)
+    def must_be_read(self, are_listed: bool) -> bool:
+        """Whether a batch needs `read_batch`. If those that may change `are_listed`, the others are constant."""
+        constant = self._unlisted() if are_listed else []
+        return len(constant) + len(self._in_norms) < len(self._buffers) or not self._are_norms_in_range
 
-    def any_changed(self, card: torch.device) -> torch.Tensor:
-        """In place of `read_batch`, with no wait for the `card`."""
+    def constants_changed(self, card: torch.device) -> torch.Tensor | bool:
+        """With `unread`, this takes the place of `read_batch` and `changes`, and does not wait for the `card`."""
         self._refuse_resized()
-        self._changed = {}
-        return torch.stack([it.has_changed().to(card) for it in self._buffers]).any()
+        self._changed, flags = {}, [it.has_changed().to(card) for it in self._outside_norms()]
+        return torch.stack(flags).any() if flags else False
+
+    def unread(self, card: torch.device, share: Share) -> Unread | None:
+        if not self._in_norms:
+            return None
+        starts, layers, noting = [it.start() for it in self._in_norms], self._layers(), list(self._calls)
+        encoded = [*(it.encode() for it in self._in_norms), *(it.encode() for it in self._calls.values())]
+        values, sizes = _joined(encoded, card), [it.numel() for it in encoded]
+
+        def of_values(flat: Values) -> Changes:
+            pieces = _split(flat, sizes)
+            found = [(it, it.decode(own)) for it, own in zip(starts, pieces, strict=False) if it.differs(own)]
+            return changes(found, _with_calls(layers, noting, pieces[len(starts) :]), share, 1.0)
+
+        return Unread(values, values[: sum(sizes[: len(starts)])].abs().max() * FACTOR, of_values)
 
     def forget_batch(self) -> None:
         """The batch was unsound, so no later one hands in what it has changed."""
@@ -157,98 +176,61 @@ class AveragedBuffers:
         self._buffers = [it for it in self._buffers if it.place.name not in names]
         return names
 
-    def changes(self, scale: float, samples: int, target: int, epochs: int) -> Changes:
-        """The changed buffers, times `scale`.
+    def changes(self, scale: float, share: Share) -> Changes:
+        """The changed buffers, times `scale`."""
+        found = [(it.start(), it.pending) for it in self._buffers if it.pending is not None and it.is_plausible()]
+        found += [(it.start(), self._changed[at]) for it in self._buffers if (at := it.place.offset) in self._changed]
+        noted = _read([it.encode() for it in self._calls.values()])
+        return changes(found, _with_calls(self._layers(), list(self._calls), noted), share, scale)
 
-        The batch has so many `samples` of an epoch's `target`, and counts toward the state so many `epochs` on.
-        """
-        repeats = max(epochs * target / samples, 1.0)
-        buffers = {it.place.offset: it for it in self._buffers}
-        changed = {
-            it.place.offset: it.pending
-            for it in self._buffers
-            if it.pending is not None and it.is_plausible(it.pending)
+    def _layers(self) -> dict[_NormBase, Layer]:
+        return {
+            norm: Layer(norm.momentum, {key: it.start() for key, it in buffers.items()})
+            for norm, buffers in self._norms.items()
         }
-        changed |= {offset: values for offset, values in self._changed.items() if offset in buffers}
-        statistics: dict[int, NDArray[np.float64]] = {}
-        for norm in self._norms:
-            statistics |= self._repeat_statistics(norm, changed, repeats)
-        parts, ratios = [], [1.0]
-        for offset, values in changed.items():
-            buffer = buffers[offset]
-            # A norm's count has been moved over all those epochs, and the run adds a change in each.
-            spread_over = max(epochs, 1) if isinstance(buffer.slot.owner, _NormBase) else 1
-            parts.append(
-                (buffer.flag_offset, (buffer.flagged(values, spread_over) * FACTOR * scale).astype(np.float32))
-            )
-            if offset in statistics:
-                # These depend neither on the batch's size nor on the state, and so are alike on all sound peers.
-                ratios.append(_ratio(statistics[offset], buffer.state()))
-            elif buffer.values().is_floating_point():
-                # It may be a sum over the batch, and the state's one over batches of a single sample.
-                ratios.append(max(_ratio(values, buffer.state()) / samples, 1.0))
-        # The largest ratio shows garbage in any one buffer. The smallest is a factor too: if the state has some of that
-        # garbage already, a faulty peer's values hardly grow, but the sound peers' shrink.
-        return Changes(parts, max(ratios) * min(ratios))
 
-    def _repeat_statistics(
-        self, norm: _NormBase, changed: dict[int, NDArray[np.float64]], repeats: float
-    ) -> dict[int, NDArray[np.float64]]:
-        """Moves a layer's statistics in `changed` as far as `repeats` such batches would, and gives the batch's own.
-
-        If it is not known how often the batch has updated them, they stay as it left them: a guess could diverge.
-        """
-        buffers = self._norms[norm]
-        counter = buffers.get(norms.COUNTER)
-        if counter is not None and counter.place.offset in changed:
-            before = counter.state().item()
-            updates = norms.Updates(norm.momentum, before, changed[counter.place.offset].item() - before)
-            if updates.are_known():
-                changed[counter.place.offset] = counter.state() + updates.calls * repeats
-        elif norm in self._calls and any(it.place.offset in changed for it in buffers.values()):
-            updates = norms.Updates(norm.momentum, None, self._calls[norm].count())
-        else:
-            return {}
-        own, measured = {}, self._calls[norm].measured() if norm in self._calls else {}
-        for buffer in (buffers[key] for key in norms.STATISTICS if key in buffers and updates.are_known()):
-            # In a narrow type the layer began from the state's rounding, and a small update is rounded away.
-            offset, start = buffer.place.offset, buffer.loaded()
-            own[offset] = of_batch = updates.of_batch(start, changed.get(offset, start), measured.get(buffer.slot.key))
-            # Rounding can take a variance that is far below the old one under zero.
-            of_batch = np.maximum(of_batch, 0) if buffer.slot.key == "running_var" else of_batch
-            changed[offset] = updates.repeated(buffer.state(), of_batch, repeats)
-        return own
-
-    def _read_changed(self) -> dict[int, NDArray[np.float64]]:
+    def _read_changed(self) -> dict[int, Exact]:
         """The changed buffers' values, by their offsets. Only those leave a graphics card, and all in one copy."""
         if not self._buffers:
             return {}
         device = self._buffers[0].slot.tensor.device
         flags = torch.stack([buffer.has_changed().to(device) for buffer in self._buffers]).tolist()
         changed = list({it.place.offset: it for it, flag in zip(self._buffers, flags, strict=True) if flag}.values())
-        if not changed:
-            return {}
-        flat = torch.cat([it.encode().to(device, torch.float32).reshape(-1) for it in changed]).cpu().numpy()
-        pieces = np.split(flat, np.cumsum([it.place.size for it in changed[:-1]], dtype=np.int64))
-        return {it.place.offset: it.decode(piece) for it, piece in zip(changed, pieces, strict=True)}
+        pieces = _read([it.encode() for it in changed])
+        return {it.place.offset: it.start().decode(piece) for it, piece in zip(changed, pieces, strict=True)}
+
+
+def _with_calls(layers: dict[_NormBase, Layer], noting: list[_NormBase], noted: list[Values]) -> list[Layer]:
+    calls = dict(zip(noting, map(norms.Noted.decode, noted), strict=True))
+    return [layer._replace(calls=calls.get(norm)) for norm, layer in layers.items()]
+
+
+def _joined(tensors: Sequence[torch.Tensor], device: torch.device) -> torch.Tensor:
+    return torch.cat([it.to(device, torch.float32).reshape(-1) for it in tensors])
+
+
+def _split(flat: Values, sizes: list[int]) -> list[Values]:
+    return np.split(flat, np.cumsum(sizes[:-1], dtype=np.int64))
+
+
+def _read(tensors: Sequence[torch.Tensor]) -> list[Values]:
+    if not tensors:
+        return []
+    return _split(_joined(tensors, tensors[0].device).cpu().numpy(), [it.numel() for it in tensors])
 
 
 def _numbers_of(module: object) -> dict[str, int]:
     return {key: it for key, it in vars(module).items() if type(it) is int}
 
 
-def _ratio(new: NDArray[np.float64], old: NDArray[np.float64]) -> float:
-    """How many times larger a buffer's values have become. Those below 1 count for little."""
-    return float((1 + np.abs(new).mean()) / (1 + np.abs(old).mean()))
-
-
 class _Buffer:
     def __init__(self, place: Tensor, slot: Slot, flag_offset: int) -> None:
         self.place, self.slot, self.flag_offset = place, slot, flag_offset
-        self.pending: NDArray[np.float64] | None = None
+        self.pending: Exact | None = None
         """The values after its last change here, until the state's have moved."""
         self.states_waited = 0
         self._state = self._cast = torch.zeros(place.shape, dtype=torch.float32, device="cpu")
+        self._start: tuple[torch.dtype, Start] | None = None
         self._shape = slot.tensor.shape
         # The tensor that is known to share its memory with nothing of the loop's, and that memory's address.
         self._own, self._address = slot.tensor, slot.tensor.data_ptr()
@@ -256,28 +238,23 @@ class _Buffer:
     def values(self) -> torch.Tensor:
         return real_view(self.slot.tensor.data)
 
-    def state(self) -> NDArray[np.float64]:
-        return self._state.view(-1).numpy().astype(np.float64)
+    def start(self) -> Start:
+        kind = self.slot.tensor.dtype
+        if self._start is None or self._start[0] != kind:
+            ours, is_in_norm = self.values(), isinstance(self.slot.owner, _NormBase)
+            state, loaded = (it.double().view(-1).numpy() for it in (self._state, self._state_as(ours.dtype)))
+            self._start = kind, Start(self.place, self.flag_offset, state, loaded, ours.is_floating_point(), is_in_norm)
+        return self._start[1]
 
-    def loaded(self) -> NDArray[np.float64]:
-        """The state's values, rounded as the module has them."""
-        return self._state_as(self.values().dtype).double().view(-1).numpy()
-
-    def is_plausible(self, values: NDArray[np.float64]) -> bool:
-        return not self.values().is_floating_point() or _ratio(values, self.state()) <= MOST_REPEATED_GROWTH
+    def is_plausible(self) -> bool:
+        """Of what is `pending`."""
+        assert self.pending is not None
+        return not (start := self.start()).is_float or ratio(self.pending, start.state) <= MOST_REPEATED_GROWTH
 
     def encode(self) -> torch.Tensor:
         """Its values, but for integers their change, which `float32` holds exactly however far they have counted."""
         ours = self.values()
         return ours if ours.is_floating_point() else ours.long() - self._expected().long()
-
-    def decode(self, encoded: Values) -> NDArray[np.float64]:
-        return encoded.astype(np.float64) if self.values().is_floating_point() else self.state() + encoded
-
-    def flagged(self, values: NDArray[np.float64], epochs: int) -> NDArray[np.float64]:
-        """New values behind their flag, and behind their change in each of so many `epochs` if the run has room."""
-        has_room = self.place.offset - self.flag_offset > 1
-        return np.concatenate([(values - self.state()) / epochs if has_room else [], [1.0], values])
 
     def load(self, plane: _core.Plane) -> None:
         before = None if self.pending is None else self._state.clone()
@@ -285,7 +262,7 @@ class _Buffer:
         self.states_waited += 1
         if before is not None and not torch.equal(before, self._state):
             self.pending = None
-        self._cast = self._state
+        self._cast, self._start = self._state, None
         self.restore()
 
     def change(self) -> queues.Change:

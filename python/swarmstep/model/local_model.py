@@ -11,7 +11,8 @@ from ..errors import ModelMismatchError
 from ..peer.member import read
 from ..peer.records import Run, Tensor
 from . import base, devices, matching, memory
-from .buffers import AveragedBuffers, Changes
+from .buffers import AveragedBuffers, Unread
+from .changes import Changes, Share
 from .checksums import Checksums
 from .inventory import Inventory, Slot, real_view, refuse_shards, slots_of
 from .structure import Members, Places
@@ -154,13 +155,11 @@ class LocalModel:
         return self.has_stale_frozen or bool(self._trained_sums.differ())
 
     def finds_edits(self, card: torch.device | None) -> torch.Tensor | bool:
-        """The same after `check`, with the answer left on the `card`. There a changed buffer counts as an edit too."""
+        """The same after `check`, with the answer left on the `card`. There a changed constant is an edit too."""
         trained, frozen = self._trained_sums.differ(card), self._frozen_sums.differ(card)
         if trained is True or frozen is True:
             return True
-        return (
-            trained | frozen | (card is not None and bool(self._averaged_places) and self._averaged.any_changed(card))
-        )
+        return trained | frozen | (card is not None and self._averaged.constants_changed(card))
 
     def _load_parameters(self, parameters: _core.Plane, fixed: _core.Plane | None) -> None:
         if fixed is not None:
@@ -219,10 +218,8 @@ class LocalModel:
 
     @property
     def reads_buffers(self) -> bool:
-        """Whether the host must see what each batch has made of them."""
-        return bool(self._run.averaged) and not (
-            self._run.first_version >= _LISTS_BUFFERS and self._averaged.are_constant
-        )
+        """Whether the host must see what each batch has made of them, before the next."""
+        return self._averaged.must_be_read(self._run.first_version >= _LISTS_BUFFERS)
 
     def count_hooks(self) -> int:
         """Those that could edit a gradient."""
@@ -256,8 +253,14 @@ class LocalModel:
                 "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",
                 stacklevel=5,
             )
-        epochs = min(turn.tag - turn.epoch, 1 + self._run.staleness)
-        return self._averaged.changes(1.0 / scale, samples, turn.target, epochs)
+        return self._averaged.changes(1.0 / scale, self._share(samples, turn))
+
+    def unread_buffers(self, card: torch.device, samples: int, turn: _core.Turn) -> Unread | None:
+        """The same for a batch that does not wait for its `card`."""
+        return self._averaged.unread(card, self._share(samples, turn))
+
+    def _share(self, samples: int, turn: _core.Turn) -> Share:
+        return Share(samples, turn.target, min(turn.tag - turn.epoch, 1 + self._run.staleness))
 
     def _warn_of_unfrozen(self) -> None:
         if idle := [name for name, ours in self._untrained.items() if ours.requires_grad]:

@@ -44,18 +44,26 @@ class Calls:
         self._sums.add_(torch.stack([mean, variance]).mean(1).flatten(1).to(self._sums.device))
         self._measured.add_(1)
 
-    def count(self) -> int:
-        return int(self._count)
-
-    def measured(self) -> dict[str, NDArray[np.float64]]:
-        """The means of the calls' own statistics, by their buffers' names. Empty unless all calls were measured."""
-        if not (count := self.count()) or count != int(self._measured):
-            return {}
-        return dict(zip(STATISTICS, self._sums.cpu().double().numpy() / count, strict=True))
+    def encode(self) -> torch.Tensor:
+        """What `Noted.decode` reads."""
+        return torch.cat([torch.stack([self._count, self._measured]).float(), self._sums.view(-1)])
 
     def reset(self) -> None:
         for tensor in (self._count, self._measured, self._sums):
             tensor.zero_()
+
+
+class Noted(NamedTuple):
+    """What `Calls` has noted of one batch."""
+
+    total: int
+    measured: dict[str, NDArray[np.float64]]
+    """The means of the calls' own statistics, by their buffers' names. Empty unless all calls were measured."""
+
+    @classmethod
+    def decode(cls, encoded: NDArray[np.float32]) -> "Noted":
+        total, sums = int(encoded[0]), encoded[2:].astype(np.float64).reshape(len(STATISTICS), -1)
+        return cls(total, dict(zip(STATISTICS, sums / total, strict=True)) if 0 < total == encoded[1] else {})
 
 
 class Updates(NamedTuple):

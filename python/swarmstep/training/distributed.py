@@ -74,7 +74,6 @@ class _Share(NamedTuple):
 
     batches: Sequence[Batch] | int = ()
     outcome: Outcome = Outcome()
-    buffer_growth: float = 1.0
     gradient_hash: int | None = None
     """Of a stream's batch."""
 
@@ -321,7 +320,7 @@ class DistributedOptimizer(Optimizer):
     def _hand_in(self, batches: Sequence[Batch] | int, gradient: Gradient = NO_GRADIENT, waits: bool = True) -> None:
         is_stream = isinstance(batches, int)
         verdict = Verdict(gradient, count_samples(batches), self.run.gradient_limit, is_hashed=is_stream)
-        own = _Share(batches, verdict.wait(), gradient.buffer_growth, verdict.fingerprint)
+        own = _Share(batches, verdict.wait(), verdict.fingerprint)
         self._hand_in_together(own, gradient.parts, gradient.scale)
 
     def _drop_not_finite(self) -> None:
@@ -377,5 +376,5 @@ class DistributedOptimizer(Optimizer):
         used = drawn or sum(count_samples(it.batches) for it in sound) or []
         losses = [(it.outcome.loss, it.weight) for it in sound if it.outcome.loss is not None and it.weight]
         loss = sum(one * weight for one, weight in losses) / sum(weight for _, weight in losses) if losses else None
-        growth = max((it.buffer_growth for it in sound), default=1.0)
+        growth = max((it.outcome.buffer_growth for it in sound), default=1.0)
         super()._hand_in(used, Gradient(mean, 1.0, loss, total if sound else None, buffer_growth=growth))

@@ -194,7 +194,7 @@ class LocalSteps(Sums):
                 if self._weights.are_edited():
                     self._node.deliver_sum([], lambda: None)
                     raise _EditedError
-                self._node.deliver_sum(counted, download, math.sqrt(total.squared_length))
+                self._node.deliver_sum(counted, download, total.buffer_growth(), math.sqrt(total.squared_length))
             except _EditedError:
                 for _ in counted:
                     self._node.count_dropped("parameters_changed")

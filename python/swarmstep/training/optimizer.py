@@ -291,7 +291,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             count = count if isinstance(count, torch.Tensor) else checked_count(count or 0.0)
             flag = is_edited if isinstance(is_edited, torch.Tensor) else None
             gradient = Gradient(self._local.gradient(), 1 / scale, loss, count, flag, fingerprint=fingerprint)
-            self._hand_in_batch(used, gradient, card is None)
+            self._hand_in_batch(used, gradient, card)
         has_overflowed, self._has_overflowed = self._has_overflowed, False
         return has_overflowed
 
@@ -305,7 +305,7 @@ class Optimizer(Member, torch.optim.Optimizer):
                 "counted: only the run may change them. Evaluate other weights in a copy, or put these back afterwards"
             )
 
-    def _hand_in_batch(self, used: Sequence[Batch] | int, gradient: Gradient, waits: bool) -> None:
+    def _hand_in_batch(self, used: Sequence[Batch] | int, gradient: Gradient, card: torch.device | None) -> None:
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
         if known(gradient.weight) != 0 and not gradient.parts:
             self._drop("no_gradient")
@@ -315,9 +315,12 @@ class Optimizer(Member, torch.optim.Optimizer):
         samples = count_samples(used)
         if self._counted is not None:
             self._counted = self._counted[0] + gradient.weight, self._counted[1] + samples
+        if card is not None:
+            unread = self._local.unread_buffers(card, samples, self._last_turn)
+            return self._hand_in(used, gradient._replace(unread=unread), waits=False)
         buffers = self._local.changed_buffers(gradient.scale, samples, self._last_turn)
         parts = [*gradient.parts, *((offset, torch.from_numpy(values)) for offset, values in buffers.parts)]
-        self._hand_in(used, gradient._replace(parts=parts, buffer_growth=buffers.growth), waits)
+        self._hand_in(used, gradient._replace(parts=parts, buffer_growth=buffers.growth))
 
     def _card_to_run_ahead_of(self, needs_results: bool) -> torch.device | None:
         """The model's device, if this batch can do without its results."""
@@ -338,10 +341,10 @@ class Optimizer(Member, torch.optim.Optimizer):
             return
         verdict = Verdict(gradient, count_samples(batches), self.run.gradient_limit, is_hashed=isinstance(batches, int))
         if not waits or not (reason := verdict.wait().drop_reason):
-            return self._sums.add(ids, verdict, gradient.buffer_growth)
+            return self._sums.add(ids, verdict)
         if reason == "scaler":
             # An overflow says nothing against the device.
-            self._sums.add([], Verdict(NO_GRADIENT, 0, math.inf, is_hashed=False), 1.0)
+            self._sums.add([], Verdict(NO_GRADIENT, 0, math.inf, is_hashed=False))
             self._node.count_dropped(reason)
         else:
             self._node.drop_unsound(reason == "too_large")

@@ -55,6 +55,25 @@ class Sum:
         self.awaited.append((batch, verdict))
         self.is_torn = False
 
+    def settle_first(self) -> str | None:
+        """Waits for the verdict on the oldest batch that has none. Gives the reason if it is dropped."""
+        batch, verdict = self.awaited[0]
+        outcome = verdict.wait()
+        if self.is_torn or verdict.spoils_its_sum:
+            self.drop(reason := "interrupted" if self.is_torn else "too_large")
+            return reason if verdict.spoils_its_sum else None
+        self.is_torn = bool(verdict.late_parts)
+        for offset, values in verdict.late_parts:
+            self.tensors[offset] = values + self.tensors[offset].to(values.device) if offset in self.tensors else values
+        self.outcomes[batch] = outcome
+        self.awaited.popleft()
+        self.is_torn = False
+        return outcome.drop_reason
+
+    def buffer_growth(self) -> float:
+        counted = [it.buffer_growth for it in self.outcomes.values() if not it.drop_reason]
+        return sum(counted) / len(counted) if counted else 1.0
+
     def drop(self, reason: str) -> None:
         """Begins again from zero. No batch so far will count."""
         batches = [*self.outcomes, *(batch for batch, _ in self.awaited)]
@@ -106,11 +125,10 @@ class Sums:
             self._wary_batches -= 1
             return self._wary_batches < 0
 
-    def add(self, ids: int | list[tuple[int, int]], verdict: Verdict, buffer_growth: float) -> None:
+    def add(self, ids: int | list[tuple[int, int]], verdict: Verdict) -> None:
         """Answers the turn with a batch, and adds its gradient to the sum that the node names."""
         with self.lock:
-            loss, weight, _ = verdict.so_far
-            batch = self._node.announce(ids, verdict.fingerprint, loss, weight, buffer_growth)
+            batch = self._node.announce(ids, verdict.fingerprint, verdict.so_far.loss, verdict.so_far.weight)
             if batch is None or not (key := self._sum_of(batch)):
                 return
             # A card may have room for only one.
@@ -138,12 +156,9 @@ class Sums:
 
     def _collect(self, total: Sum, waits: bool) -> None:
         while total.awaited and (waits or total.awaited[0][1].is_known()):
-            batch, verdict = total.awaited[0]
-            total.outcomes[batch] = outcome = verdict.wait()
-            total.awaited.popleft()
-            if outcome.drop_reason:
+            if reason := total.settle_first():
                 self._wary_batches = BATCHES_AFTER_A_DROP
-                self.late_drops.append(outcome.drop_reason)
+                self.late_drops.append(reason)
 
     def _serve(self) -> None:
         with suppress(SwarmstepError):
@@ -176,4 +191,4 @@ class Sums:
             self._hand_over(total, counted)
 
     def _hand_over(self, total: Sum, counted: Counted) -> None:
-        self._node.deliver_sum(counted, lambda: total.download(self._node.write_sum))
+        self._node.deliver_sum(counted, lambda: total.download(self._node.write_sum), total.buffer_growth())

@@ -4,11 +4,14 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
 from .. import _core
 from ..model import devices
+from ..model.buffers import Unread
+from ..model.changes import Changes
 
 Number = Tensor | float
 """A tensor here is a single value on the gradient's device, which may not have computed it yet."""
@@ -39,6 +42,7 @@ class Gradient(NamedTuple):
     buffer_growth: float = 1.0
     fingerprint: int | None = None
     """Of a stream's batch. Without it the gradient is hashed."""
+    unread: Unread | None = None
 
 
 NO_GRADIENT = Gradient()
@@ -49,16 +53,22 @@ class Outcome(NamedTuple):
     weight: float | None = None
     drop_reason: str | None = None
     """Why the batch is not in its sum, if it is not."""
+    buffer_growth: float = 1.0
 
 
 class Verdict:
     """Whether a gradient is sound."""
 
     def __init__(self, gradient: Gradient, samples: int, limit: float, is_hashed: bool) -> None:
-        parts, scale, loss, weight, is_edited, _, self.fingerprint = gradient
+        parts, scale, loss, weight, is_edited, growth, self.fingerprint, self._unread = gradient
         self.samples, self._is_scaled = samples, scale < 1
-        self.so_far = Outcome(known(loss), known(weight))
+        self.so_far = Outcome(known(loss), known(weight), buffer_growth=growth)
         """What the host knows without the device."""
+        self.late_parts: list[devices.Part] = []
+        """What the buffers that were unread add to the sum, after `wait`. They lie on the host."""
+        self.spoils_its_sum = False
+        """Whether those are unsound, though the card has added the gradient."""
+        self._limit = limit
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
         is_weightless = self.so_far.weight is not None and self.so_far.weight < LEAST_WEIGHT
         self.parts = devices.grouped(part for part in parts if part[1].numel() and not is_weightless)
@@ -72,6 +82,8 @@ class Verdict:
         for other, _ in surveys[1:]:
             peak = peak.maximum(other.to(device.place))
         peak = (peak * scale).abs()
+        if self._unread is not None:
+            peak = peak.maximum(self._unread.peak)
         is_sound = peak <= limit
         if isinstance(loss, Tensor):
             is_sound &= loss.isfinite()
@@ -83,21 +95,33 @@ class Verdict:
         self.factor = scale * (samples if weight is None else weight)
         facts = {"is_left_out": self._is_left_out, "peak": peak, "loss": loss, "weight": weight, "edit": is_edited}
         unknown = {name: it.float() for name, it in facts.items() if isinstance(it, Tensor)}
-        self._names, self._reading = list(unknown), device.read(torch.stack(list(unknown.values())))
+        values, self._names = torch.stack(list(unknown.values())), list(unknown)
+        self._reading = device.read(values if self._unread is None else torch.cat([values, self._unread.values]))
 
     def is_known(self) -> bool:
         return self._reading is None or self._reading.has_arrived()
 
     def wait(self) -> Outcome:
         if self._reading is not None:
-            self.so_far = self._outcome(dict(zip(self._names, self._reading.wait().numpy().tolist(), strict=True)))
-            self._reading = None
+            facts, buffers = np.split(self._reading.wait().numpy(), [len(self._names)])
+            known_facts = dict(zip(self._names, facts.tolist(), strict=True))
+            outcome = self._outcome(known_facts)
+            if self._unread is not None and not known_facts["is_left_out"]:
+                outcome = self._take_buffers(self._unread.changes(buffers), outcome)
+            self.so_far, self._reading = outcome, None
         return self.so_far
+
+    def _take_buffers(self, changes: Changes, outcome: Outcome) -> Outcome:
+        # The card has judged the buffers, and not what the host works out from them.
+        self.spoils_its_sum = not all(np.abs(values).max() <= self._limit for _, values in changes.parts)
+        weight = self.samples if outcome.weight is None else outcome.weight
+        self.late_parts = [(offset, torch.from_numpy(values * weight)) for offset, values in changes.parts]
+        return outcome._replace(buffer_growth=changes.growth)
 
     def _outcome(self, facts: dict[str, float]) -> Outcome:
         loss, weight = facts.get("loss", self.so_far.loss), facts.get("weight", self.so_far.weight)
         if not facts["is_left_out"]:
-            return Outcome(loss, weight)
+            return self.so_far._replace(loss=loss, weight=weight)
         if weight is not None and 0 <= weight < LEAST_WEIGHT:
             return Outcome(weight=0.0)
         if facts.get("edit"):
