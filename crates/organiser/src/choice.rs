@@ -8,19 +8,12 @@ use swarmstep_protocol::{Charter, Samples, Staleness};
 use swarmstep_tensor::{Bits, Codec, LocalSteps, Model};
 
 use crate::recipe::DEFAULT_CHECKPOINT_EVERY;
-use crate::worth::MUON_CODECS;
+use crate::worth::{ADAMW_CODECS, MUON_CODECS};
 use crate::{Estimate, Volunteers};
 
-/// From the exact to the coarsest that kept every run's loss within 2% of it (journal/codec-quality.md).
-const LADDER: [Codec; 4] = [
-    Codec::F32,
-    Codec::Int8,
-    Codec::Rot { up: Bits::Four, down: Bits::Four },
-    Codec::Rot { up: Bits::Two, down: Bits::Four },
-];
 /// See journal/local-steps.md.
 const FOR_LOCAL_STEPS: Codec = Codec::Rot { up: Bits::Two, down: Bits::Two };
-/// An epoch that is this short already would gain too little from the ladder's next rung.
+/// An epoch that is this short already would gain too little from the next codec.
 const SHORT_EPOCH: Duration = Duration::from_secs(10);
 
 /// See journal/rates-for-trained-weights.md.
@@ -42,11 +35,12 @@ pub(crate) const MAX_CHECKPOINT_EVERY: u64 = 100;
 
 /// The codecs that are known to train this model well, from the exact to the coarsest.
 pub fn codecs_to_consider(model: &Model) -> Vec<Codec> {
-    match model.local_steps() {
-        Some(_) => LADDER.into_iter().chain([FOR_LOCAL_STEPS]).collect(),
-        None if model.steps_at_owners() => MUON_CODECS.map(|(codec, _)| codec).into(),
-        None => LADDER.into(),
-    }
+    let (known, more): (&[_], _) = match model.local_steps() {
+        Some(_) => (&ADAMW_CODECS, Some(FOR_LOCAL_STEPS)),
+        None if model.steps_at_owners() => (&MUON_CODECS, None),
+        None => (&ADAMW_CODECS, None),
+    };
+    known.iter().map(|&(codec, _)| codec).chain(more).collect()
 }
 
 /// The most exact codec that gives short epochs, or else the coarsest that is known to train well. Where owners step,
@@ -72,7 +66,7 @@ pub fn with_owners(model: &Model) -> Model {
 
 /// Whether the model is too large for short epochs if every peer runs the optimizer.
 pub fn recommends_owners(model: &Model) -> bool {
-    LADDER.into_iter().all(|codec| Estimate::of(model, codec).epoch > SHORT_EPOCH)
+    ADAMW_CODECS.into_iter().all(|(codec, _)| Estimate::of(model, codec).epoch > SHORT_EPOCH)
 }
 
 /// The fewest epochs between checkpoints, in tens, at which a holder writes no more than [`MAX_DAILY_WRITES`].

@@ -1,9 +1,9 @@
-//! What an epoch of Muon teaches under a codec and a staleness, and so which of them reach a given loss soonest.
+//! What an epoch of Muon or AdamW teaches under a codec and a staleness, and so which of them reach a given loss soonest.
 
 use std::time::Duration;
 
 use swarmstep_protocol::{Samples, Staleness};
-use swarmstep_tensor::{Codec, Format, Model, Size};
+use swarmstep_tensor::{Bits, Codec, Format, Model, Optimizer, ParameterGroup, Size};
 
 use crate::choice::{MAX_CHECKPOINT_EVERY, spares_disks};
 use crate::estimate::arithmetic;
@@ -20,11 +20,20 @@ pub(crate) const MUON_CODECS: [(Codec, f64); 5] = [
     (Codec::TRELLIS, 0.5),
 ];
 /// What staleness 1 leaves of that.
-const STALE_WORTH: f64 = 0.9;
+const MUON_STALE_WORTH: f64 = 0.9;
+/// The same for AdamW. Its last is the coarsest that kept every run's loss within 2% (journal/codec-quality.md).
+pub(crate) const ADAMW_CODECS: [(Codec, f64); 4] = [
+    (Codec::F32, 1.0),
+    (Codec::Int8, 1.0),
+    (Codec::Rot { up: Bits::Four, down: Bits::Four }, 0.95),
+    (Codec::Rot { up: Bits::Two, down: Bits::Four }, 0.9),
+];
+/// With lookahead and caution it needs 1.1 to 1.6 times the epochs (journal/staleness.md).
+const ADAMW_STALE_WORTH: f64 = 0.75;
 /// A coarser way must be so many times as quick, since none of this is known more exactly.
 const LEAST_GAIN: f64 = 1.02;
 
-/// A codec and a staleness for a run of Muon without local steps, and what they come to.
+/// A codec and a staleness for a run of Muon or AdamW without local steps, and what they come to.
 #[derive(Clone, Copy, Debug)]
 pub struct Way {
     /// The run's codec.
@@ -42,16 +51,21 @@ pub struct Way {
 impl Way {
     /// All that are known, from the exact to the coarsest. There are none for other kinds of run.
     pub fn all(model: &Model, target: Samples, volunteers: &Volunteers) -> Vec<Self> {
-        let codecs = MUON_CODECS.into_iter().filter(|_| model.steps_at_owners() && model.local_steps().is_none());
-        let both = |(codec, fresh_worth): (Codec, f64)| {
+        let is_adamw = |it: &ParameterGroup| matches!(it.optimizer, Optimizer::AdamW(_) | Optimizer::Lookahead(_));
+        let (codecs, stale_worth): (&[_], _) = match model.local_steps() {
+            None if model.steps_at_owners() => (&MUON_CODECS, MUON_STALE_WORTH),
+            None if model.groups().iter().any(is_adamw) => (&ADAMW_CODECS, ADAMW_STALE_WORTH),
+            _ => return Vec::new(),
+        };
+        let both = |&(codec, fresh_worth): &(Codec, f64)| {
             let links = Estimate::of(model, codec);
             let all = [links, links.with_epoch(links.epoch + arithmetic(model, codec))];
-            [(Staleness::Zero, fresh_worth), (Staleness::One, fresh_worth * STALE_WORTH)].map(|(staleness, worth)| {
+            [(Staleness::Zero, fresh_worth), (Staleness::One, fresh_worth * stale_worth)].map(|(staleness, worth)| {
                 let [estimate, Estimate { epoch, .. }] = all.map(|it| volunteers.pace(it, target, staleness));
                 Self { codec, staleness, worth, estimate, epoch }
             })
         };
-        codecs.flat_map(both).collect()
+        codecs.iter().flat_map(both).collect()
     }
 
     /// How long it takes to learn what one process does in a step.

@@ -81,5 +81,15 @@ fn that_choice_keeps_to_caps_and_to_what_is_named_and_leaves_other_optimizers_al
     assert_eq!(chosen(&large, 3000.0, None, (None, Some(Staleness::One))), "f32 1");
     assert_eq!(chosen(&large, 3000.0, None, (Some(Codec::TRELLIS), None)), "trellis 0");
     assert_eq!(chosen(&large, 3000.0, None, (Some(Codec::FACTORED), None)), "factored 1");
-    assert_eq!(chosen(&model(400_000_000), 3000.0, None, (None, None)), "rot2-4 1");
+    let sgd = ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 });
+    let sgd = Model::new(vec![Tensor::new("weight", &[400_000_000], 0)], vec![sgd], Schedule::constant(1e-3));
+    assert_eq!(chosen(&sgd, 3000.0, None, (None, None)), "rot2-4 1");
+}
+
+#[test]
+fn a_run_of_adamw_is_exact_too_where_the_links_have_room() {
+    let of = |parameters, seconds| chosen(&model(parameters), seconds, None, (None, None));
+    assert_eq!([3.0, 60.0].map(|seconds| of(1_000_000, seconds)), ["int8 1", "f32 0"]);
+    let large = [15.0, 50.0, 100.0, 300.0, 3000.0, 30_000.0].map(|seconds| of(400_000_000, seconds));
+    assert_eq!(large, ["rot2-4 1", "rot2-4 1", "rot2-4 0", "rot4-4 0", "int8 0", "f32 0"]);
 }

@@ -97,6 +97,12 @@ fn three_lines_give_staleness_1_and_a_warm_up_of_at_most_a_third_of_the_run() {
 }
 
 #[test]
+fn volunteers_whose_links_have_room_get_the_same_run_as_by_naming_f32_and_staleness_0() {
+    assert_eq!(load("volunteers.samples_per_s = 0.5").charter, load("staleness = 0\ncodec = 'f32'").charter);
+    assert_eq!(load("volunteers.samples_per_s = 0.5\nstaleness = 1").charter, load("").charter);
+}
+
+#[test]
 fn adamw_looks_ahead_cautiously_at_staleness_1_unless_the_file_says_otherwise() {
     let optimizer = |more| load(more).charter.model.groups()[0].optimizer;
     let ahead = |beta2, steps, cautious| {

@@ -83,7 +83,7 @@ pub(super) fn describe(
     Ok(())
 }
 
-/// Says what Muon's codec and staleness cost in learning, and what the other choices would come to.
+/// Says what the run's codec and staleness cost in learning, and what the other choices would come to.
 fn worth(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
     let ways = Way::all(&charter.model, charter.target, volunteers);
     let is_own = |way: &&Way| (way.codec, way.staleness) == (charter.codec, charter.staleness);
@@ -277,10 +277,14 @@ mod tests {
         assert!(unknown.contains("codec trellis and staleness 1, an epoch teaches about 45%"), "{unknown}");
         assert!(unknown.contains("Give `samples_per_s`") && !unknown.contains("hours to"), "{unknown}");
         assert!(slow.contains("trellis      0.97 at staleness 0, 1.00 at staleness 1\n"), "{slow}");
-        assert!(
-            slow.contains("int8         0.") && !said(adamw(2), 10, Volunteers::default()).contains("teaches"),
-            "{slow}"
-        );
+        assert!(slow.contains("int8         0."), "{slow}");
+    }
+
+    #[test]
+    fn so_is_a_run_of_adamw() {
+        let text = said(adamw(1), 10, Volunteers { samples_per_s: Some(100.0), ..Default::default() });
+        assert!(text.contains("codec f32 and staleness 1, an epoch teaches about 75%"), "{text}");
+        assert!(text.contains("f32          0.76 at staleness 0, 1.00 at staleness 1"), "{text}");
     }
 
     #[test]

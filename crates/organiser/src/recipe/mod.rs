@@ -193,13 +193,15 @@ impl Recipe {
         let origin = origin::Origin::of(&weights, file.job.contains_key("model"));
         file.optimizer.suit(origin, job.as_ref().is_some_and(|job| job.has_shards));
         let steps_each = local_steps.map_or(1, |local| local.steps.into());
-        let (schedule, groups) =
-            settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness.unwrap_or_default(), steps_each)?;
+        let settings_at =
+            |staleness| settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness, steps_each);
+        // Mistakes in the settings are told before those in the tensors.
+        settings_at(staleness.unwrap_or_default())?;
         let aliases = tensors::tie(&file, &mut weights)?;
         let tensors::Sorted { trained, averaged, listed_buffers, fixed, fixed_by_weights } =
             tensors::sort(&file, &weights, &aliases)?;
         let open = open::resolve(&file, target, !averaged.is_empty())?;
-        let lay_out = |(mut tensors, mut groups)| {
+        let lay_out = |(mut tensors, mut groups), schedule| {
             for Fixed { name, shape, dtype } in &averaged {
                 let append = if dtype.is_float() { buffers::append } else { buffers::append_integers };
                 append(&mut tensors, &mut groups, name, shape, *dtype);
@@ -208,19 +210,19 @@ impl Recipe {
             new(tensors, groups, schedule).with_fixed(fixed.clone())
         };
         let (roles, guessed_roles) = muon::roles(&trained, &weights.roles);
-        let with_muon =
-            |feedback| muon::regroup(&file.optimizer, &file.group, trained.clone(), &roles, feedback).map(lay_out);
-        let mut model = match file.optimizer.is_muon() {
-            true => with_muon(Feedback::DEFAULT)?,
-            false => lay_out((trained.clone(), groups)),
+        let model_at = |staleness, feedback| {
+            let (schedule, groups) = settings_at(staleness)?;
+            let grouped = match file.optimizer.is_muon() {
+                true => muon::regroup(&file.optimizer, &file.group, trained.clone(), &roles, feedback)?,
+                false => (trained.clone(), groups),
+            };
+            Ok::<_, Mistake>(lay_out(grouped, schedule))
         };
-        // The codec follows from the model's size, and Muon's lookahead from the codec. Only Muon's staleness may
-        // differ from the default, and nothing above depends on that.
+        // The codec and the staleness follow from the model's size, and the optimizer's defaults from them.
         let with_local_steps = |model: Model| local_steps.and_then(|it| model.with_local_steps(it)).unwrap_or(model);
-        let (codec, staleness) = choose(&with_local_steps(model.clone()), target, &volunteers, (codec, staleness));
-        if file.optimizer.is_muon() {
-            model = with_muon(Feedback::suited_to(staleness.epochs(), codec.format(Stage::Update)))?;
-        }
+        let draft = with_local_steps(model_at(staleness.unwrap_or_default(), Feedback::DEFAULT)?);
+        let (codec, staleness) = choose(&draft, target, &volunteers, (codec, staleness));
+        let model = model_at(staleness, Feedback::suited_to(staleness.epochs(), codec.format(Stage::Update)))?;
         weights.optimizer.take_if(|_| file.optimizer.reset);
         let resumed = weights.optimizer.as_ref().map(|state| state.steps);
         let start = resume::start(&file, &weights)?;
