@@ -854,3 +854,10 @@ No older fault test's seed, time or limit was changed. *Refused* means that the 
 
 The three refusals were then mended as the reviewer proposed, and not read again. `garble`'s open run has a bound on its longest epoch, and the smoke test retries only on Windows, with a deadline.
 CI plays seeds 0 to 149 with few trusted peers. That was the first range tried, and none of it fails, so the six seeds that did are still untraced. The two looser tests of batch sizes are as they were.
+
+## With the last storms
+
+| test | change | as strict? |
+| --- | --- | --- |
+| The checker, beside a pinned steward | Three of four voters who have lost their vote files are a lost quorum, as they are for the protocol. Before, it demanded that they go on | **Looser** in that one state, which now calls for `recover`. The swarm must still recover after that. [HANG 1760](bugs/hang-1760-four-storms-in-tiny-swarms.md) says why the protocol was not changed. Not yet checked by anybody else |
+| The expected failures of HANG 1760 and LATE 1762 | The same cases must pass, in their own version and in the newest | Stricter |

@@ -463,8 +463,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | fixed |
 | [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
-| [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms leave a swarm of five or fewer waiting | **open** |
-| [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side can take minutes for an epoch | **open** |
+| [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms left a swarm of five or fewer waiting | fixed |
+| [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | fixed |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute, and not say why | **open** |
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |

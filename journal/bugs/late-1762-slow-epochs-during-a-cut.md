@@ -1,6 +1,6 @@
-# LATE 1762: during a cut, the larger side can take minutes for an epoch
+# LATE 1762: during a cut, the larger side could take minutes for an epoch
 
-**Open.** It ends when the cut does, and nothing is lost.
+**Fixed.** A group that nobody may sum for is left out of the forecast.
 
 ## How it showed
 
@@ -10,8 +10,17 @@ At 4bbcaec5 and 4c69c8ec the same case has epochs of 24 to 29 s, with as few con
 
 ## Cause
 
-Not traced.
+The 55 had no quorum, so 49 of them waited for their first answer, and neither trained nor summed. When the lot put none of the running, dialable peers in one of the two groups, its chunks fell to its leader, which refused every part.
+The forecast took those uploads to be as late again as they were already. So for 80 s it asked nobody to make them up, and the other group's trainers worked ahead on the next epoch.
+
+The commits were not bisected: which group a peer is in follows from the last seal's hash, so any change draws other lots.
+
+## Fix
+
+A leader that has no candidate for owner, and may not sum itself, reports that nothing will arrive. The other groups are then asked for the whole target at once.
+
+The three epochs during the cut take 129, 72 and 92 s, where they took 143, 138 and 47, with other lots. That is still slow: six peers compute, and those in a group without an owner do not count in that epoch.
 
 ## Test
 
-`the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+`the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied`, in `crates/lab/tests/known_issues.rs`.

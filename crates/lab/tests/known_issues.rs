@@ -364,27 +364,23 @@ fn play_known_case(bug: &str, seed: u64, words: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 1760")]
-fn a_peer_that_has_a_rival_amendment_follows_an_order_or_says_why_not() {
-    play_known_case("HANG 1760", 96_005_330, "has not caught up");
+fn a_warrant_that_only_a_pinned_steward_signs_hands_over_to_three_who_have_lost_their_files() {
+    crate::pinned::replay(&[96_005_330]);
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 1760")]
-fn four_peers_go_on_after_emptied_folders_and_old_disks() {
-    play_known_case("HANG 1760", 95_000_209, "waits for quorum without cause");
+fn a_restarted_steward_and_three_who_have_lost_their_files_go_on_after_a_recovery() {
+    crate::pinned::replay(&[95_000_209]);
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 1760")]
-fn four_peers_have_their_votes_within_a_minute() {
-    play_known_case("HANG 1760", 96_004_709, "waits for votes without cause");
+fn a_running_steward_and_three_who_have_lost_their_files_go_on_after_a_recovery() {
+    crate::pinned::replay(&[96_004_709]);
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 1760")]
-fn two_voters_of_version_3001_stay_backed_after_a_recovery() {
-    play_known_case("HANG 1760", 96_003_266, "ends without a quorum's backing");
+fn a_warrant_ends_the_wait_for_a_claim_of_a_next_voter_who_cannot_sign_it() {
+    crate::pinned::replay(&[96_003_266]);
 }
 
 #[test]
@@ -394,7 +390,6 @@ fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 1762")]
 fn the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied() {
-    play_known_case("LATE 1762", 97_000_782, "is not made");
+    crate::pinned::replay(&[97_000_782]);
 }

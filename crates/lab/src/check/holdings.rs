@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::backing::MAX_GIVEN_UP;
-use super::quorums::Quorums;
+use super::quorums::{Quorums, quorum};
 use super::writes::Writes;
 use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name, Stewardship};
 use crate::scenario::Deed;
@@ -284,15 +284,16 @@ impl<'a> Holdings<'a> {
     }
 
     /// An anchor takes a quorum with the vote files that are listed, or those who count as one, or everybody if those
-    /// who have lost their files are not blocking.
+    /// who have lost their files are neither a quorum in number nor blocking.
     fn can_vote(&self, peers: &[&Name], anchor: &'a Anchored) -> bool {
         let present = self.present_voters(peers, anchor);
         let remembers = |name: &Name| present.get(name) == Some(&true);
         let quorums = Quorums::after(anchor, self.history, &self.keys, self.t);
         // A steward that has had no quorum since its start may be on an old disk, and it names three voters or more.
         let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && peers.len() >= 3;
-        (present.len() == anchor.voters.len() && !quorums.are_blocked_by(|name| !remembers(name)))
-            || quorums.with_steward_if(can_sign).suffice(remembers)
+        let forgetful = present.values().filter(|&&remembers| !remembers).count();
+        let may_all_vote = forgetful < quorum(anchor.voters.len()) && !quorums.are_blocked_by(|name| !remembers(name));
+        (present.len() == anchor.voters.len() && may_all_vote) || quorums.with_steward_if(can_sign).suffice(remembers)
     }
 
     /// An anchor's voters that are among these peers, can write and await no claim, and whether each has the vote file that is listed.

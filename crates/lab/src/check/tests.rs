@@ -6,6 +6,7 @@ mod excuses;
 mod first_answers;
 mod history;
 mod hosts;
+mod strangers;
 mod warrants;
 
 use super::Promise::*;

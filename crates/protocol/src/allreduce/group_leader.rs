@@ -110,6 +110,8 @@ pub(crate) struct GroupLeader {
     /// For their spans. An invitation has as many as one machine can offer.
     allowance: Allowance<{ MAX_CONTRIBUTIONS * MAX_SPANS }>,
     reducer: Reducer,
+    /// Whether nobody may sum here, as when all who can be dialled wait for their first answer. Nothing can arrive then.
+    lacks_owner: bool,
     outliers: Outliers,
     strangers: Strangers,
     /// When each member's upload was first about to end.
@@ -133,6 +135,7 @@ impl GroupLeader {
             samples: SampleSet::default(),
             allowance: Allowance::default(),
             reducer: Reducer::new(seat, layout),
+            lacks_owner: false,
             outliers: Outliers::new(&cx.charter),
             strangers: Strangers::default(),
             ending_at: BTreeMap::new(),
@@ -261,6 +264,9 @@ impl GroupLeader {
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
         let candidates = self.candidates(cx, plan);
+        // With no candidate the chunks fall to this peer.
+        self.lacks_owner =
+            candidates.is_empty() && self.entries.get(&cx.me.id).is_some_and(|own| own.info().started.is_some());
         // To dismiss an owner would have every member send those chunks again, and some members have gone.
         let owners = self.reducer.fixed_owners();
         let kept = candidates.iter().filter(|(seat, _)| owners.contains(seat)).count();
@@ -613,6 +619,9 @@ impl GroupLeader {
             let curve = if entry.has_cut { &mut extra } else { &mut first };
             let arrivals = self.pace_of(entry).into_iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon));
             curve.extend(strangers.count((entry.info(), entry.offered()), trusted_in, arrivals));
+        }
+        if self.lacks_owner {
+            (first, extra) = Default::default();
         }
         GroupTally {
             counts: self.counts(),

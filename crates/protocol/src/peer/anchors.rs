@@ -121,7 +121,9 @@ impl Peer {
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
             AnchorMessage::InDoubt => {}
             AnchorMessage::Warrant(warrant) => {
-                let id = warrant.signers.contains(&self.cx.me.id.key).then_some(warrant.id);
+                // A voter that has lost its vote file signs nothing, but the next voters may be no quorum without it.
+                let me = self.cx.me.id.key;
+                let id = (warrant.signers.contains(&me) || warrant.next.get(&me).is_some()).then_some(warrant.id);
                 self.on_warrant(from, warrant);
                 id.into_iter().for_each(|id| self.on_delivered(from, id));
             }

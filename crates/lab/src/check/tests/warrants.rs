@@ -93,6 +93,20 @@ fn every_quorum_needs_a_pinned_steward_and_it_counts_for_no_more_than_one() {
 }
 
 #[test]
+fn a_pinned_steward_goes_on_beside_two_who_have_lost_their_files_and_not_beside_three() {
+    for (lost, has_quorum) in [(2, true), (3, false)] {
+        let (mut script, four) = (anchored_by(FIVE, true), &FIVE[..4]);
+        for (number, signers) in [(5, FIVE), (6, four)] {
+            let pinned = Anchored { stewardship: Stewardship::Pinned("p".into()), ..anchor(number, "a6", "a2", four) };
+            add_anchor(&mut script, 49.0 + number as f64, signed_by(signers, pinned));
+        }
+        script.add(55.5, "p", Entry::VoteFile { id: 1 });
+        script.all(56.0, &four[1..=lost], Entry::VoteFile { id: 2 });
+        assert_eq!(limit_reached(&script.record()), (!has_quorum).then_some(Limit::NoQuorum));
+    }
+}
+
+#[test]
 fn from_version_3003_four_voters_never_hand_over_to_fewer() {
     assert_kept(&after_a_list_of_four(Stewardship::Warrants, &FIVE[..4], &FIVE[..3]));
     assert_only(&after_a_list_of_four(Stewardship::Ordinary, &FIVE[..4], &FIVE[..3]), Checkpoints, "leaves only 3");

@@ -386,10 +386,15 @@ impl Leader {
 
 /// Whether every quorum of the next voters has one that is known to have the backed seal: it has prevoted, or it is new and
 /// has consented. That is always so unless the handover drops voters who prevoted it.
+///
+/// A warrant's next voters are taken as they are. Those who have lost their files cannot prevote under it, and beside a
+/// pinned steward they may be a quorum.
 fn passes_state_on(cx: &Context, body: &AnchorBody, prevotes: &Certificate) -> bool {
     let silent = cx.anchors.voters().list().iter().zip(&*prevotes.votes).filter(|(_, vote)| vote.is_none());
+    let is_warranted = |next: &&Voters| cx.anchors.warrants().iter().any(|warrant| warrant.next == **next);
     body.voters
         .as_ref()
+        .filter(|next| !is_warranted(next))
         .is_none_or(|next| silent.filter(|(it, _)| next.get(&it.peer).is_some()).count() < next.quorum())
 }
 
