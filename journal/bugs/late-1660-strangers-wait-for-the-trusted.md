@@ -1,6 +1,6 @@
-# LATE 1660: a stranger can stay behind for over a minute, and not say why
+# LATE 1660: a stranger can stay behind for over a minute
 
-**Open.** It happens only in an [open run](../two-tiers.md), and costs only time.
+**Narrowed.** One that is ahead of the trusted peers now says so. It happens only in an [open run](../two-tiers.md), and costs only time.
 
 ## How it showed
 
@@ -11,17 +11,19 @@ On real peers, a second machine on one stranger's invitation waits for the seat 
 
 ## Cause
 
-Two of the four were traced:
+Of 400 more seeds with few trusted peers, eight failed by promise 4:
 
-- **The trusted have lost epochs that a stranger has told.** Its mark makes nobody skip, since it could be a lie. So it follows the run, but tells nothing and computes nothing until the run reaches that epoch. That took 4.6 minutes for 18 epochs.
-- **No trusted peer that is left can be dialled, and nor can the stranger.** Only trusted peers relay, so a dialable stranger does not join the two.
-
-Where the trusted uplinks are thin, a stranger can also fall behind because seals wait for strangers only so long. That may explain the seeds with attackers, which were not traced.
+- **The trusted have lost epochs that a stranger has told** (four). Its mark makes nobody skip, since it could be a lie. So it follows the run, but tells nothing and computes nothing until the run reaches that epoch. That took 4.6 minutes for 18 epochs.
+- **One trusted uplink of 6 to 11 Mbit/s serves everybody, and epochs take 3 s** (three). Seals wait for strangers only so long, so one of them is two epochs behind for a moment. All three had attackers.
+- **Only a stranger can be dialled** (one, by its record alone). Only trusted peers relay, so it does not join those who cannot be dialled, though the checker counts on that.
 
 ## Fix
 
-Not tried. The first case needs a wait of its own to name, or a budget of skips for each invitation.
+A stranger that is ahead says what it waits for. It still waits, and the checker still fails such a run.
+
+We did not give each invitation a budget of skips. Amendments, and a run's end, come at an epoch's number, so strangers could bring them forward.
+A stranger could prove its mark with the seal that it was told, but a peer that has lost those epochs cannot tell whether that seal's deciders were trusted.
 
 ## Tests
 
-`strangers_who_were_further_than_any_trusted_peer_remembers_catch_up_or_say_why_not`, in `crates/lab/tests/known_issues.rs`, plays the first cause.
+`strangers_who_were_further_than_any_trusted_peer_remembers_say_so_and_catch_up`, in `crates/lab/tests/known_issues.rs`, plays the first cause. It must fail with the wait named.

@@ -348,11 +348,8 @@ fn no_peer_waits_for_a_state_without_cause_after_an_order() {
 
 #[test]
 #[should_panic(expected = "known issue LATE 1660")]
-fn strangers_who_were_further_than_any_trusted_peer_remembers_catch_up_or_say_why_not() {
-    let failure = swarmstep_lab::fuzz::Case::parse(include_str!("cases/94000123.toml")).unwrap().play().1;
-    let is_late = failure.as_ref().is_some_and(|failure| failure.to_string().contains("has not caught up"));
-    assert!(is_late || failure.is_none(), "{failure:?}");
-    assert!(!is_late, "known issue LATE 1660: {failure:?}");
+fn strangers_who_were_further_than_any_trusted_peer_remembers_say_so_and_catch_up() {
+    play_known_case("LATE 1660", 94_000_123, "waits for mark without cause");
 }
 
 /// Plays a stored case, which must fail with these words or not at all.

@@ -220,7 +220,7 @@ pub enum Wait {
     Disk,
     /// A quorum, since its branch has gone as far as one may without.
     Unanchored,
-    /// The run to reach its mark, which is too far ahead to be skipped to.
+    /// The run to reach its mark, which is a stranger's or too far ahead to be skipped to.
     Mark,
     /// Any trusted peer, since it is a stranger in an open run.
     Trusted,

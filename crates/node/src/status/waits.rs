@@ -103,6 +103,11 @@ pub enum Wait {
     },
     /// It was invited to an open run without a vote, and no peer with one has a round for it.
     Trusted,
+    /// It is such a stranger, and has told a later epoch than the trusted peers remember.
+    Ahead {
+        /// That epoch.
+        epoch: u64,
+    },
 }
 
 impl Wait {
@@ -135,6 +140,7 @@ impl Wait {
             protocol::Wait::Trusted => Self::Trusted,
             protocol::Wait::Disk { epoch } => Self::Disk { epoch: epoch.0 },
             protocol::Wait::Unanchored { since } => Self::Unanchored { since: since.0 },
+            protocol::Wait::Mark { epoch } if peer.is_stranger() => Self::Ahead { epoch: epoch.0 },
             protocol::Wait::Mark { epoch } => Self::Mark { epoch: epoch.0 },
         })
     }
@@ -189,6 +195,11 @@ impl fmt::Display for Wait {
             Self::Trusted => f.write_str(
                 "waiting for a trusted peer: this run is open, and only volunteers who may vote can lead it. It goes on \
                  by itself once one of their machines is in reach and at work",
+            ),
+            Self::Ahead { epoch } => write!(
+                f,
+                "waiting for the run to reach epoch {epoch}, which this peer has announced and the trusted peers have \
+                 lost: an open run skips no epochs on a stranger's word. This peer trains again from there"
             ),
             Self::Swarm => f.write_str(
                 "waiting to find the swarm: after a start, this peer goes on only with enough of the voters. If the \

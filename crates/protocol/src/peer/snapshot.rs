@@ -134,6 +134,11 @@ impl Peer {
         self.anchoring.voter(&self.cx)
     }
 
+    /// Whether it is in an open run without a vote.
+    pub fn is_stranger(&self) -> bool {
+        self.cx.stranger.is_some()
+    }
+
     /// Whether it has lost its vote by being [copied](crate::VoteFile::copied), and has not been seated again.
     pub fn is_unclaimed(&self) -> bool {
         self.anchoring.is_unclaimed()

@@ -258,7 +258,8 @@ impl Peer {
         self.replica.is_held_back &= !(self.clearance.has_joined || may_go_alone);
         if !self.replica.is_held_back {
             let mark = self.replica.mark.epoch();
-            if mark > anchor.epoch_limit().max(round.parent.epoch) {
+            let limit = if cx.stranger.is_some() { Epoch(0) } else { anchor.epoch_limit() };
+            if mark > limit.max(round.parent.epoch) {
                 return Some(Wait::Mark { epoch: mark });
             }
             let is_out_of_reach = mark > anchor.skip_limit(&round.parent).max(round.parent.epoch);

@@ -121,7 +121,7 @@ pub enum Wait {
         /// That of the last anchor's head.
         since: Epoch,
     },
-    /// Its mark is too far beyond the run's epochs to be a true one, so nobody will skip to it.
+    /// Nobody will skip to its mark, which is a stranger's, or too far beyond the run's epochs to be a true one.
     Mark {
         /// The mark.
         epoch: Epoch,
