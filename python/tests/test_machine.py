@@ -78,7 +78,7 @@ def test_autocasts_copy_of_the_weights_is_counted_once_for_a_batch(monkeypatch):
     monkeypatch.setattr(machine, "_seconds", lambda *_: 0.0)
     with torch.autocast("cpu", torch.bfloat16, cache_enabled=False):
         needed = machine.pass_bytes(model, torch.ones(16, 8, dtype=torch.int64), 1e9)
-        assert machine.find_batch_size(model, 8, 2 * needed, 4096) >= 16
+        assert machine.find_batch_size(model, 8, 2 * needed, 4096) == 16
 
 
 def test_every_device_has_its_own_way_to_run_out_of_memory():

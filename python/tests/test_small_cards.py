@@ -234,6 +234,12 @@ def fail_at(monkeypatch, owner, name, calls):
     monkeypatch.setattr(owner, name, failing)
 
 
+def test_a_machine_with_no_room_for_one_row_is_told_so(trains, monkeypatch):
+    monkeypatch.setattr(machine, "room_for_batches", lambda *_: 1000)
+    with pytest.raises(machine.NoRoomError, match=r"even one row.*swarmstep join"):
+        trains()
+
+
 def test_with_no_memory_for_the_leanest_way_a_trainer_waits_and_goes_on(trains, monkeypatch):
     fail_at(monkeypatch, loop.Trainer, "_loss", range(2, 9))
     said = trains("--batch-size=2")
