@@ -49,8 +49,7 @@ pub struct Command {
     peers: Vec<Place>,
     /// Do not ask the router to forward a port
     // Leaves the router as it is. Off because a swarm needs peers that can be dialled; what UPnP gains in epochs was
-    // not measured. Turn it on if you forward the port yourself, or want none open. It has no journal entry: see
-    // docs/networks.md.
+    // not measured. Turn it on if you forward the port yourself, or want none open. See journal/port-mapping.md.
     #[arg(long)]
     no_upnp: bool,
     /// Go on trying even if the link is too slow to keep up

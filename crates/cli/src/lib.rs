@@ -68,11 +68,11 @@ pub enum Command {
     Eval(eval::Command),
     /// Train for a run: all it takes is the invitation
     Train(in_python::Command),
-    /// Have `train` stop computing, while its peer keeps up with the run
+    /// Have `train` stop computing. After five minutes it leaves the run, and frees the card
     Pause(in_python::Command),
     /// Have `train` compute again
     Resume(in_python::Command),
-    /// Have systemd start `train` by itself
+    /// Have systemd, or Windows' Task Scheduler, start `train` by itself
     Service(in_python::Command),
     /// Help a run without training: sum and serve for other peers, and hold checkpoints
     Join(join::Command),

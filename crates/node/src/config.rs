@@ -32,16 +32,20 @@ pub struct Config {
     /// Whether to ask the home router to forward a port. `SWARMSTEP_UPNP=0` in the environment overrules this.
     // Gains: a peer behind a router that allows it can be dialled, and so can sum and serve for others. The gain in
     // epochs was not measured. Off here so that tests and the lab never ask a real router; `swarmstep join` and the
-    // Python package turn it on, as any program for volunteers should. It has no journal entry: see docs/networks.md.
+    // Python package turn it on, as any program for volunteers should. See journal/port-mapping.md.
     pub upnp: bool,
     /// Where to look for the swarm, besides the invitation's peers and the remembered ones.
     pub bootstrap: Vec<SocketAddr>,
     /// Where it looks if none of those answers. Unused unless the run's charter has `rendezvous`.
     pub dht: Dht,
     /// The most that it sends in a second, over all connections.
+    // Leaves room on a shared line. Off because the swarm's pace follows the uplinks, and QUIC gives way to the household
+    // anyway. Turn it on where uploads go by TCP, or the provider asks for it. See journal/slow-links-and-caps.md.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
     /// The most that it sends and receives, together, in a month. It then leaves, with
     /// [`StopError::MonthlyCap`](crate::StopError::MonthlyCap). See also [`is_capped`](swarmstep_protocol::Start::is_capped).
+    // Gains: no bill, and a dialable peer on cable sent 2.2 GB an hour in place of 11.4. Off because the others then send
+    // more, and its own work counts for less. Turn it on for a metered line. See journal/caps-and-hours.md.
     pub max_monthly_bytes: Option<u64>,
     /// The day (UTC) on which that month begins, from 1 to 31. A month that has no such day has its last.
     pub month_begins_on: u8,

@@ -40,6 +40,8 @@ def _parser() -> argparse.ArgumentParser:
     add("--length", type=options.count, metavar="TOKENS", help=f"of each row [default: {_USUAL_LENGTH}]")
     add("--shard-size", type=options.room, metavar="SIZE", help="[default: 2MB]")
     add("--encoding", type=_encoding, help="of files that are not UTF-8 and have no byte order mark, such as cp1252")
+    # Gets through a damaged file. Off because so many bad lines usually mean a wrong column or a download that broke
+    # off. Turn it on once you have looked at the lines that it names. See journal/sharding.md.
     add("--skip-bad-lines", action="store_true", help="even over a tenth of a file, or a last that breaks off")
     add("--jobs", type=options.count, default=workers.cores(), metavar="COUNT", help="[default: one for each core]")
     add = parser.add_argument_group("on several machines").add_argument

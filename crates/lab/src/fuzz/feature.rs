@@ -91,9 +91,11 @@ const CHANCES: &[(Feature, f64)] = &[
     // any change to disks or connections. See journal/bugs/check-01-kind-faults.md.
     (Feature::HungDisks, 0.0),
     (Feature::BrokenPairs, 0.0),
-    // Ask for this after any change to who sums or serves. See journal/caps-and-hours.md.
+    // Plays capped peers' rules, which no other feature reaches. Off because only 70 seeds have tried it. Ask for it after
+    // any change to who sums or serves. See journal/caps-and-hours.md.
     (Feature::Caps, 0.0),
-    // One seed in forty fails with this. See journal/bugs/late-1660-strangers-wait-for-the-trusted.md.
+    // Finds strangers who stay behind. Off because up to one seed in forty fails with it, by an open bug. Ask for it after
+    // any change to open runs. See journal/bugs/late-1660-strangers-wait-for-the-trusted.md.
     (Feature::FewTrusted, 0.0),
 ];
 

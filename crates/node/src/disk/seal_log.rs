@@ -18,6 +18,8 @@ use super::file;
 pub const SEALS_FILE: &str = "seals.log";
 pub(super) const OLDER_SEALS_FILE: &str = "older-seals.log";
 /// A folder with a file of this name keeps every seal, however large its log grows.
+// Gains an audit and credits of the whole run. Off but for the first peer, since a seal of 800 peers has about 250 KB. Turn it
+// on in a second folder that is to give the credits. See journal/missing-seals.md.
 pub(super) const KEEP_ALL_FILE: &str = "keep-all-seals";
 /// Where the last record was to lie that was too long to be known for a torn one without its header.
 const LONG_RECORD_FILE: &str = "long-seal";

@@ -52,6 +52,8 @@ use crate::transport::{Datagrams, Socket};
 use crate::tuning::{HANDSHAKE_TIMEOUT, MAX_STREAMS};
 
 /// Setting this to 0 leaves everything to TCP, for a network that lets UDP through but throttles it.
+// TCP alone takes about 60% of the processor time. That is not the default because TCP fills the router's queue, punches no
+// holes, and closed no second epoch at 1% of lost packets. Set it on such a network, or for a large lab. See journal/quic.md.
 const SWITCH: &str = "SWARMSTEP_QUIC";
 /// What one stream may have on its way or unread: enough for 300 Mbit/s at a round trip of 110 ms.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;

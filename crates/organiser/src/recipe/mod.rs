@@ -72,7 +72,8 @@ struct File {
     // charter. See journal/old-folders.md.
     resume: Option<Spanned<bool>>,
     // Lets a resumed run have other settings than its first one had been amended to. Off so that a recipe that is only kept
-    // does not undo those amendments.
+    // does not undo those amendments. Turn it on once you have read the differences that `init` lists. See
+    // journal/bugs/wrong-146-resume-drops-the-amendments.md.
     #[serde(default)]
     change_settings: bool,
     target_samples: Spanned<u64>,
@@ -82,18 +83,25 @@ struct File {
     // journal/bugs/wrong-01-data-sets-of-different-lengths.md.
     fingerprint: Option<Spanned<PathBuf>>,
     staleness: Option<Spanned<u8>>,
-    // Gains: a fifteenth of the traffic or less for the same samples. Off because it suits only swarms of a few dozen, and
+    // Gains: a fifteenth of the traffic or less for the same samples. Off because it suits only up to about 16 trainers, and
     // needs a target that many times as large. Turn it on when `init` recommends it. See journal/local-steps.md.
     local_steps: Option<Spanned<u32>>,
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
+    // Gains: a spike in the mean gradient is bounded, as in one process. Off because no norm suits every model, and because
+    // without Muon it costs a pass over the update and doubles a newcomer's time on DSL. Turn it on if you would clip in
+    // one process. See journal/clipping.md.
     clip_norm: Option<Spanned<f64>>,
     outlier_factor: Option<Spanned<f64>>,
+    // Gains: a loss whose rows affect each other, as with mixup, passes the checks and is the same on every peer. Off because
+    // every card must then fit that one size. Turn it on when `LossError` asks for it. See journal/minimize.md.
     batch_size: Option<Spanned<u64>>,
+    // Raising it admits a loss that only nearly adds up over batches, such as one with a large router loss. It is 0.5%
+    // because the update can be off by as much. Raise it when `LossError` asks for it. See journal/minimize.md.
     loss_tolerance: Option<Spanned<f64>>,
     codec: Option<Spanned<Codec>>,
     // Gains: with no quorum online, a peer that starts trains after a minute in place of waiting. Beside a first peer
-    // that reboots nightly, friends then train for 99% of their hours, from 18 to 66%. Off because its first answer may
+    // that reboots nightly, friends then train for 99% of their hours, from 48 to 67%. Off because its first answer may
     // then lack what is saved, and of the branches that peers make apart only one is kept. Turn it on for a few friends
     // who are seldom online together. See journal/clubs.md.
     go_on_alone: Option<bool>,
