@@ -1,4 +1,4 @@
-//! The typed lines of record.jsonl. docs/lab-formats.md says what each field means.
+//! The typed lines of record.jsonl. docs/lab-formats.md has the main ones, with their fields.
 
 use std::fmt;
 use std::sync::Arc;
