@@ -766,3 +766,52 @@ In `previews-storm` no set changed. That copy also counted that 98% of drafts me
 
 **Not checked:** 82 of the 108 older cases; `trellis` in several groups, or through punched holes; local steps with Muon, a lossy codec, outer momentum, clipping, amendments or several ranks; optimizer states that are kept over a night;
 Muon's momentum after a void preview; mixed releases; and timeouts that stretch, beyond what the machine's load brought about. The simulator's storms draw neither `trellis` nor local steps.
+
+## Volunteers and strangers, from 6e012453
+
+A model that wrote none of the product read today's documents, added D103 to D124 to [the promises](../outside/promises.md), and wrote the set `volunteers`. [The verdicts](verdicts-by-commit.md#added-since-4bbcaec5) are beside the older ones.
+**No record had a wrong answer or lost anything saved.** It found [HANG 1900](bugs/hang-1900-steward-from-a-backup.md) and [LATE 1901](bugs/late-1901-a-short-pass-repeats-rows.md).
+
+### The older cases
+
+Of the 49 in `after-fixes`, 38 held with seed 19001. Up to twelve cases shared five cores, beside compilers, with a load of 100 to 165 on 32. Epochs that take 0.3 s on an idle machine took 1.5.
+
+| failed | on |
+| --- | --- |
+| `home-storm`, `early-quitter`, `half-leave`, `named-peer-gone`, `one-bad-pair`, `full-disks` | Peers had no backed answer for over 3 s, late in a calm. They trained and saved meanwhile. It is probably the load |
+| `first-peer-restored-late` | It did not reach epoch 300 in 180 s, so its fault was not played |
+| `amended-rollback` | The voters no longer named its checkpoint when `rollback` came. The guide says to pause first, and the case does not |
+| `steward-restored-after-a-warrant` | HANG 1900. It had not been played since `recover` began to ask for `--force` there |
+| `two-old-disks-of-four`, `power-cuts` | HANG 4, and a needless download, as before |
+
+### The new checks can fail
+
+Each has [violations planted in records](../python/tests/test_outside_volunteers.py). And these were planted in a copy of the product, and played with seeds 19020 and 19021:
+
+| planted | case | it found |
+| --- | --- | --- |
+| A batch weighs by its rows, and not its count | `minimize-storm` | all 54 updates, the first three 3 to 6% of a step off |
+| Every fourth row is the first data set's | `amended-data` | 77.5% for 70% |
+| A stranger's part may be three times the median, and its ration is tripled | `lying-stranger` | 45 epochs by the first, and 16 by the second |
+| The steward is never pinned | `pinned-reboots` | a newcomer that could not train, and a save without the steward |
+| A sole voter always trusts its disk | `sole-voter-reboots` | an answer before the claim |
+| The month's count is not read at a start | `caps` | 300% of the cap |
+| The peer stays in the run outside its hours | `hours-and-pauses` | 30,547 datagrams |
+
+### What the first drafts got wrong
+
+- **They counted the minute from the start of the process.** PyTorch took over 20 s to load, and the voters then wait 40 s for one who is away. So `minimize-storm`, `amended-data` and `local-power-offs` had their first answers after 60 to 64 s.
+  The new cases now count from when a peer listens. A volunteer with a slow start does wait that long.
+- **A snapshot by a hard link was noticed,** twice: by the folder's time of birth, and by a mark on the replaced file. The first of those showed HANG 1900. The case now fails if the steward notices.
+- **A paused trainer that is started again asks for the run's rules,** in 12 datagrams, and the draft called that traffic in a pause. It also took an old count in `status` for a sign that a trainer was back.
+  In that run `swarmstep train` took 9.2 s to end on SIGTERM, where 9 are allowed.
+- **`connectors` seemed to lose every saved checkpoint.** Two trainers that record nothing had closed epoch 56 alone, so the checker's chain of seals had a gap. `audit` showed it whole, and now fills such gaps.
+  That draft also slept in `collate`, which the checks of a loss call so often that a trainer's start took 50 s, and a calm saved nothing.
+- They compared a stranger's weight in tokens with others' rows, looked for a warning's text where `status --json` has its kind, asked for a status before there was a folder, and awaited an answer from a revoked peer.
+
+For an epoch after two restarts, a swarm of six said that seven peers were online. That has no page.
+
+### Not checked
+
+Loss of unsynced writes in a power cut. Buffers, a fingerprint and several ranks with a real model. The steps of a real model under Muon, local steps or shrinking, of which only the seals, the bits and the saving are checked.
+Strangers who collude or have a patched peer, and open runs with several groups. The spreading of a cap over the month, and `--step-aside`. Mixed formats in rounds of under a second.

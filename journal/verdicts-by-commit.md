@@ -178,6 +178,31 @@ The records are [those of amendments, journals and factors](independent-check.md
 | D101 | python | The ranks of a job are one peer, and a dropped batch "costs only itself" | Recomputation differs | not checked | not known |
 | D102 | many-volunteers, volunteer | `credit` gives each volunteer's samples by name. The dashboard shows held-out losses, and warns of a spike | Other totals; silence | not checked | not known |
 
+## Added since 4bbcaec5
+
+The rows are in [the list](../outside/promises.md), and the records are [those of volunteers and strangers](independent-check.md#volunteers-and-strangers-from-6e012453).
+
+| id | on | records at 6e012453 |
+| --- | --- | --- |
+| B7 to B11, B14, B15, B19 | epochs, samples, means, bits and what is saved | held in every record |
+| B13 | all in step within a minute | BROKEN: HANG 4, HANG 1900. Six starved cases were in step, but not backed in time |
+| B17, B18 | faults cost only time; an old disk catches up | no wrong answer. BROKEN for the wait without end: HANG 4, HANG 1900 |
+| D94 | a restart costs no download | BROKEN: power-cuts |
+| D103 | `minimize` is one process's training | held: minimize-storm |
+| D104 | the checks of a loss, fingerprints and buffers | not checked |
+| D105 | `Trainer` and Lightning | held: connectors |
+| D106 | 98% distinct rows | BROKEN: LATE 1901, with 97.9% |
+| D107, D108 | the pin | held: pinned-reboots, pinned-snapshot. BROKEN with a copied folder: HANG 1900 |
+| D109 | a sole voter's claim | held: sole-voter-reboots |
+| D110 | `backed`, and the waits after a power cut | held |
+| D111 | mixed formats and previews | held: trellis-storm, mixed-formats, previews-storm, hidden-keepers |
+| D112 | local steps | held: local-storm, local-power-offs, minimize-local-steps |
+| D113, D114 | added, mixed and moved data | held: amended-data |
+| D115 to D119 | strangers | held: honest-strangers, lying-stranger, strangers-alone, stock-invitations, minimize-strangers. LATE 1660 and HOLE 1761 did not show |
+| D120 | caps | held: caps |
+| D121 | hours and pauses | held: hours-and-pauses, but for a question for the run's rules at a start |
+| D122 to D124 | a spread cap, `shard`, publishing and cards | not checked |
+
 ## Where the documents promise less than the brief
 
 Each is a bug.

@@ -1,10 +1,11 @@
 """Checks of an open run. An update is recomputed chunk by chunk, with how far each stranger's part was shrunk."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
 from . import ledger
 from .checker import Check, History, covers
@@ -107,25 +108,25 @@ def strangers_only_train(history: History) -> Iterator[str]:
             yield f"checkpoint {it['epoch']} was called saved, and was not on three trusted disks"
 
 
+def _amounts(history: History, seal: Event) -> dict[int | None, NDArray[np.float64]]:
+    """The rows and the weight of each peer in a seal."""
+    amounts = defaultdict[int | None, NDArray[np.float64]](lambda: np.zeros(2))
+    for peer, it in zip(history.contributors(seal), seal["contributions"], strict=True):
+        amounts[peer] += sum(stop - start for start, stop, _ in it["spans"]), it["weight"]
+    return amounts
+
+
 def strangers_keep_to_their_rations(history: History) -> Iterator[str]:
-    """Twice the rows of a usual trusted peer, here the busiest of late, and at most twice that in weight."""
+    """Twice the rows of a usual trusted peer, here the busiest of late, and twice the usual weight for each."""
     strangers = history.of("run")[0].get("strangers", ())
-
-    def rows(seal: Event) -> Counter[int | None]:
-        counts = Counter[int | None]()
-        for peer, it in zip(history.contributors(seal), seal["contributions"], strict=True):
-            counts[peer] += sum(stop - start for start, stop, _ in it["spans"])
-        return counts
-
     for seal in history.updates if strangers else []:
         line = [seal]
         while len(line) < RECENT and line[-1]["parent"] in history.seals:
             line.append(history.seals[line[-1]["parent"]])
-        usual = max((count for it in line for peer, count in rows(it).items() if peer not in strangers), default=0)
-        for peer, it in zip(history.contributors(seal), seal["contributions"], strict=True):
-            if len(line) == RECENT and peer in strangers and max(rows(seal)[peer], it["weight"] / 2) > 2 * usual:
-                share = f"{rows(seal)[peer]} rows and a weight of {it['weight']:g}"
-                yield f"in epoch {seal['epoch']} stranger {peer} has {share}, and the busiest trusted peer {usual}"
+        trusted = [own for it in line for peer, own in _amounts(history, it).items() if peer not in strangers]
+        for peer, own in _amounts(history, seal).items() if len(line) == RECENT else ():
+            if peer in strangers and (own > (most := np.max(trusted, 0)) * [2, 4]).any():
+                yield f"in epoch {seal['epoch']} stranger {peer} has the rows and weight {own}, and the trusted {most}"
 
 
 OPEN_CHECKS: list[Check] = [

@@ -67,6 +67,22 @@ def minimize_local_steps(swarm: Swarm) -> None:
     strike_all(swarm)
 
 
+def minimize_strangers(swarm: Swarm) -> None:
+    """The same in an open run under Muon and `trellis`, in which two of the three loops are strangers."""
+    swarm.strangers = TRAINERS[1:]
+    begin_loops(swarm, 'open = true\ncodec = "trellis"\noptimizer = { kind = "muon" }\n', 96, swarm.seed % 2, False)
+    strike_owners(swarm, victims=lambda _: swarm.peers)
+
+
+def connectors(swarm: Swarm) -> None:
+    """As `minimize-storm`, but one loop is `transformers`' `Trainer`, and one is Lightning."""
+    swarm.helpers = swarm.connectors = TRAINERS[1:]
+    begin_loops(swarm, RECIPE, 96, swarm.seed % 2)
+    expect_counting(swarm, TRAINERS)
+    strike_all(swarm)
+    expect_counting(swarm, TRAINERS)
+
+
 def shard(swarm: Swarm, data_set: int) -> str:
     """Shards a text of its own letters, puts that on the web, and keeps its rows for the checker."""
     real_model, name = importlib.import_module("outside.real_model"), f"data-{data_set}"
@@ -175,6 +191,8 @@ def hours_and_pauses(swarm: Swarm) -> None:
 REAL_CASES: dict[str, Callable[[Swarm], None]] = {
     "minimize-storm": minimize_storm,
     "minimize-local-steps": minimize_local_steps,
+    "minimize-strangers": minimize_strangers,
+    "connectors": connectors,
     "amended-data": amended_data,
     "hours-and-pauses": hours_and_pauses,
 }

@@ -138,6 +138,14 @@ def test_a_pass_may_repeat_one_row_in_fifty(repeats):
     assert bool(found(story, [a_pass_repeats_hardly_a_row])) == (repeats > 1)
 
 
+@pytest.mark.parametrize(("parent", "lost"), [("hs5", 0), ("hs3", 2)])
+def test_a_seal_that_no_client_saw_joins_a_history_only_to_its_true_parent(parent, lost):
+    story = Story()
+    story.chain[6].update(kind="unseen_seal", parent=parent)
+    history_of = ledger.Lineage(story.events)
+    assert history_of("s12").lacks(history_of("s5")) == lost
+
+
 def gradient(state, rows):
     """Of a linear model's squared error. A row has as many tokens as its number."""
     inputs = np.array([np.random.default_rng(it).standard_normal(5) for _, it in rows])
