@@ -77,6 +77,8 @@ At 32 peers an outer rate of 1.2 gave 3.282, and 8 local steps 3.174. A peer's s
 So `rot2-2` is within 0.15% of the recipe without local steps on a sixteenth of the coded bytes, in both seeds. On the wire it is a seventh to a ninth, since heartbeats outweigh a model of 117,000 parameters.
 `rot1-2` was the first default, on the strength of equal peers. Where one peer has three eighths of the weight, its noise does not average out. In the runs of 32 to 48 steps, the middle eight tenths of trainers' epochs came within three steps of the aim.
 
+At four hours a day the simulated club's median member moves 80 to 90 GB a month and the busiest 460 to 550, in seeds 11 to 13 of `scenarios/uneven/capped-club.toml`, which use 95.5 to 96.2% of the compute. Fetching and serving the state each day adds about 100.
+
 The simulated club uses 96.5% of its compute with `rot1-2` and 95.5% with `rot2-2`, in seed 11. In two of three seeds over 300 shards lost their outer momentum in four hours. What that costs was not measured.
 
 ## What stands in the way

@@ -22,6 +22,9 @@ Memory is the peak of one row of 2,048 tokens in bfloat16 beside the gradients, 
 
 The trainer's own count, in a real run with local steps, was 5.91 GB less the 5.26 that stay: the same 0.65. Several passes in a batch were not timed apart, since on a processor one pass fills the second that a batch may take.
 
+With 6.5 GB free, `python -m bench.card.memory` counted 5.8 GB of tensors with 24 of 26 layers checkpointed. With `--local-steps muon` it was 5.9 GB and all 26, and with `adamw` 5.8 GB and 24, with the moments on the host.
+The weights, their gradients and their sum take 4.9 GB of that.
+
 ## The loss in pieces
 
 | option | why not |
