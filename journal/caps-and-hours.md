@@ -27,7 +27,8 @@ In a club of five that would be 640 MB from a home uplink, and [resets have cost
 | Each day gets what is left, over the days that are left | A peer whose download is larger than a day's share would come daily, and never train |
 | **Each day adds an equal share** | Chosen. A stay may overdraw until it has moved twice what joining took, and then days are skipped |
 
-Days turn at midnight UTC, so the capped members of a club come back together, which saving needs. Only `train` spreads: `join` and a user's own loop have nobody to start them again, and leave at the whole cap as before.
+Days turn at midnight UTC, so the capped members of a club come back together, which saving needs. `train` and `join` spread. A user's own loop has nobody to start it again, and leaves at the whole cap as before.
+`join` at first did so too. It now stays as a process, and starts a new peer when the date or the folder's cap allows. It also waits for the next month, where it used to end with an error: otherwise each month's last day would end it.
 The stored count was padded with zeros, which read as "the first of the month" in its two new fields.
 
 ## Serving nobody

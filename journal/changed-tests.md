@@ -862,3 +862,10 @@ CI plays seeds 0 to 149 with few trusted peers. That was the first range tried, 
 | The checker, beside a pinned steward | Three of four voters who have lost their vote files are a lost quorum, as they are for the protocol. Before, it demanded that they go on | **Looser** in that one state, which now calls for `recover`. The swarm must still recover after that. [HANG 1760](bugs/hang-1760-four-storms-in-tiny-swarms.md) says why the protocol was not changed. Not yet checked by anybody else |
 | The expected failures of HANG 1760 and LATE 1762 | The same cases must pass, in their own version and in the newest | Stricter |
 | LATE 1660's expected failure | It must fail by a wait that the stranger names, where it failed by a silent one | Stricter |
+
+## Since 6e012453
+
+| test | change | verdict |
+| --- | --- | --- |
+| `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | |
+| Two expected failures of LATE 19 | They pass, with the same programs and conditions | |

@@ -1,4 +1,6 @@
 //! `swarmstep join`: runs a peer without a trainer, until it is told to leave or the run is over.
+//!
+//! Under a monthly cap the peer leaves when the day's share is spent, and is started again when there is more.
 
 mod caps;
 mod signals;
@@ -7,14 +9,13 @@ use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Args;
 use swarmstep_node::trust::Place;
-use swarmstep_node::{Config, NoTrainer, Node, StopError, disk, find_invitation, look_up};
+use swarmstep_node::{Config, MonthlyCap, NoTrainer, Node, Status, StopError, disk, find_invitation, look_up};
 use swarmstep_protocol::Finish;
 use swarmstep_watch::{AboveBar, Style, Terminal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -22,10 +23,13 @@ use tracing_subscriber::prelude::*;
 
 use self::caps::Caps;
 pub use self::caps::{Given, Limits, dht_for};
+use self::signals::Interrupted;
 use crate::Failure;
 
 /// How often the wish to leave is looked for.
 const POLL: Duration = Duration::from_millis(50);
+/// How often a peer that has spent its cap looks at the date, and at the cap in its folder.
+const CAP_POLL: Duration = Duration::from_millis(500);
 /// A peer that has not stored its state by now is cut short. That is as safe as a power cut, and costs a download.
 pub const LEAVING_LIMIT: Duration = Duration::from_secs(8);
 
@@ -71,12 +75,57 @@ impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         print_warnings();
         let invitation = find_invitation(self.invitation.as_deref())?;
-        let folder = self.dir.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok)?;
-        let caps = self.caps.given(self.no_upnp).or_kept_in(&folder)?;
-        let mut usual = Config::new(&folder, invitation);
-        caps.apply_to(&mut usual);
-        // The start says what is wrong with the folder.
-        let _ = caps.keep_before_start(&usual);
+        let folder = self.dir.clone().map_or_else(|| disk::default_folder(invitation.as_ref()), Ok)?;
+        let (mut given, mut interrupted, mut told) = (self.caps.given(self.no_upnp), Interrupted::default(), None);
+        loop {
+            let caps = given.or_kept_in(&folder)?;
+            let mut config = Config { spreads_cap: true, ..Config::new(&folder, invitation.clone()) };
+            caps.apply_to(&mut config);
+            let spent = MonthlyCap::barring(&config);
+            match told.is_none().then(|| caps.keep_before_start(&config)) {
+                // From now on another command may change them.
+                Some(Ok(true)) => given = Given { no_upnp: self.no_upnp, ..Given::default() },
+                // Otherwise the start says what is wrong with the folder.
+                Some(Err(error)) if spent.is_some() => return Err(error.into()),
+                _ => {}
+            }
+            if let Some(spent) = spent {
+                interrupted.catch()?;
+                if told.replace(spent) != Some(spent) {
+                    let reason = format!("{}. It comes back by itself on {} (UTC).", spent.cause(), spent.renews);
+                    Status::note_absence(&folder, reason.clone());
+                    say(format!("Out of the run, as {reason}"));
+                }
+                thread::sleep(CAP_POLL);
+            } else {
+                told = None;
+                match self.stay(config, caps, &mut interrupted)? {
+                    Some(Err(StopError::MonthlyCap(_))) => {}
+                    ending => {
+                        say(match ending.transpose()? {
+                            Some(()) => "Left the swarm. The same command takes up where this left off.",
+                            None => {
+                                "Left the swarm before the state was stored, so the next start has more to download."
+                            }
+                        });
+                        return Ok(ExitCode::SUCCESS);
+                    }
+                }
+            }
+            if interrupted.is_raised() {
+                return Ok(ExitCode::SUCCESS);
+            }
+        }
+    }
+
+    /// Runs the peer until it leaves. `None` if it was too slow to.
+    fn stay(
+        &self,
+        usual: Config,
+        caps: Limits,
+        interrupted: &mut Interrupted,
+    ) -> Result<Option<Result<(), StopError>>, Failure> {
+        let folder = usual.folder.clone();
         let config = Config {
             listen: self.listen.unwrap_or(usual.listen),
             public_address: self.public_address,
@@ -93,17 +142,11 @@ impl Command {
         let page = swarmstep_watch::publish(node.handle(), &folder, self.dashboard_port.unwrap_or(0));
         let page = page.map_err(DashboardError)?;
         // Up to here the disk may hang this thread, so Ctrl-C simply ends the process.
-        let interrupted = signals::catch()?;
+        interrupted.catch()?;
         let port = node.listen_address().port();
         say(format!("Listening on TCP port {port}. The dashboard is at {} and Ctrl-C leaves.", page.url()));
-        let terminal = Terminal::start(node.handle(), Style::Full)?;
-        let ending = wait(node, &interrupted, disk::is_run_closed(&folder));
-        drop(terminal);
-        say(match ending.transpose()? {
-            Some(()) => "Left the swarm. The same command takes up where this left off.",
-            None => "Left the swarm before the state was stored, so the next start has more to download.",
-        });
-        Ok(ExitCode::SUCCESS)
+        let _terminal = Terminal::start(node.handle(), Style::Full)?;
+        Ok(wait(node, interrupted, disk::is_run_closed(&folder)))
     }
 }
 
@@ -120,7 +163,7 @@ pub fn print_warnings() {
 }
 
 /// How the node ended, or `None` if it was too slow to leave.
-fn wait(node: Node, interrupted: &AtomicBool, is_run_closed: bool) -> Option<Result<(), StopError>> {
+fn wait(node: Node, interrupted: &Interrupted, is_run_closed: bool) -> Option<Result<(), StopError>> {
     let (peer, (tell, told)) = (node.handle(), mpsc::sync_channel(1));
     thread::spawn(move || tell.send(node.wait()));
     let mut asked_at: Option<Instant> = None;
@@ -130,7 +173,7 @@ fn wait(node: Node, interrupted: &AtomicBool, is_run_closed: bool) -> Option<Res
         }
         let is_over =
             peer.finish().is_some_and(|finish| finish != Finish::Stay) || is_run_closed && peer.waiting().is_some();
-        if asked_at.is_none() && (is_over || interrupted.load(Relaxed)) {
+        if asked_at.is_none() && (is_over || interrupted.is_raised()) {
             if is_over {
                 say("The run is over, and needs this peer no longer. Thank you.");
             }

@@ -51,7 +51,7 @@ pub struct Config {
     pub month_begins_on: u8,
     /// Whether it also leaves once it has moved the share of that cap that falls to the days so far.
     // Gains a volunteer who is there on every day of the month, and not only on its first few. Off because somebody must
-    // start the peer again each day: turn it on in a program that does, as `swarmstep train` has. See journal/caps-and-hours.md.
+    // start the peer again each day: turn it on in a program that does, as `swarmstep train` and `join` have. See journal/caps-and-hours.md.
     pub spreads_cap: bool,
     /// How much of the disk may go to the checkpoints before the saved one, which an organiser can roll back to.
     pub history_bytes: u64,

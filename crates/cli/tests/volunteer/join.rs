@@ -17,6 +17,11 @@ fn status(home: &Path) -> Status {
     serde_json::from_slice(&swarmstep(home, &["status", "--json"]).output().unwrap().stdout).unwrap()
 }
 
+fn month_starts_in(days: i64) -> String {
+    let today = jiff::tz::TimeZone::UTC.to_datetime(jiff::Timestamp::now()).date();
+    format!("--month-starts={}", (today + jiff::Span::new().days(days)).day())
+}
+
 #[test]
 fn a_helper_holds_checkpoints_leaves_on_ctrl_c_and_comes_back_from_its_folder_alone() {
     let mut swarm = Swarm::found("bowl");
@@ -79,7 +84,9 @@ fn a_paused_peer_is_not_said_to_be_not_running() {
 fn the_monthly_cap_and_its_count_outlive_a_kill() {
     let swarm = Swarm::found("bowl");
     let (home, invitation) = (swarm.folder("home"), swarm.invitation("cy").to_string());
-    let mut helper = Program::start(swarmstep(&home, &["join", &invitation, LOOPBACK, "--max-monthly=6MB"]));
+    // On its month's last day a peer may move all of its cap.
+    let mut helper =
+        Program::start(swarmstep(&home, &["join", &invitation, LOOPBACK, "--max-monthly=6MB", &month_starts_in(1)]));
     helper.says("In step with the swarm");
     let month_bytes = || status(&home).traffic.month_bytes;
     let used = eventually("some traffic", || Some(month_bytes()).filter(|&used| used > 1_000_000));
@@ -92,12 +99,33 @@ fn the_monthly_cap_and_its_count_outlive_a_kill() {
     for _ in 0..2 {
         let mut helper = Program::start(swarmstep(&home, &["join", LOOPBACK]));
         helper.says("has moved the 6.0 MB that it may in a month");
-        assert_eq!(helper.ends().code(), Some(2));
+        helper.signal(Signal::SIGINT);
+        assert!(helper.ends().success());
         assert!((5_700_000..=6_000_000).contains(&month_bytes()));
     }
     let text = String::from_utf8(swarmstep(&home, &["status"]).output().unwrap().stdout).unwrap();
     assert!(text.contains("has moved the 6.0 MB that it may"), "{text}");
     Program::start(swarmstep(&home, &["join", LOOPBACK, "--max-monthly=none"])).says("In step with the swarm");
+}
+
+#[test]
+fn a_helper_leaves_when_the_days_share_of_its_cap_is_spent_and_comes_back_by_itself_when_there_is_more() {
+    let swarm = Swarm::found("bowl");
+    let (home, invitation) = (swarm.folder("home"), swarm.invitation("cy").to_string());
+    let mut helper =
+        Program::start(swarmstep(&home, &["join", &invitation, LOOPBACK, "--max-monthly=20MB", &month_starts_in(10)]));
+    helper.says("has moved today's share of the 20.0 MB");
+    let left = status(&home);
+    assert!(left.phase == Phase::Stopped && left.stopped_because.unwrap().contains("comes back by itself"));
+    assert!((1_900_000..4_000_000).contains(&left.traffic.month_bytes), "{}", left.traffic.month_bytes);
+
+    // A higher cap stands in for the next day.
+    let folder = home.join(&left.run.id[..8]);
+    Limits { max_monthly_bytes: Some(1 << 40), ..Limits::kept_in(&folder).unwrap() }.keep_in(&folder).unwrap();
+    let back = eventually("a later epoch", || Some(status(&home)).filter(|it| it.backed && it.epoch > left.epoch));
+    assert_eq!((back.peer, back.traffic.max_monthly_bytes), (left.peer, Some(1 << 40)));
+    helper.signal(Signal::SIGINT);
+    assert!(helper.ends().success());
 }
 
 #[test]

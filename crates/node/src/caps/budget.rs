@@ -31,17 +31,17 @@ impl MonthlyCap {
         let today = Account::today();
         Budget::of(config)?.check(Usage::of_month(&config.folder, today, config.month_begins_on), today).err()
     }
+
+    /// What is spent, without advice.
+    pub fn cause(&self) -> String {
+        let share = if self.is_days_share { "today's share of " } else { "" };
+        format!("this peer has moved {share}the {} that it may in a month", ByteSize(self.cap_bytes).display().si())
+    }
 }
 
 impl fmt::Display for MonthlyCap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (cap, renews) = (ByteSize(self.cap_bytes).display().si(), self.renews);
-        let share = if self.is_days_share { "today's share of " } else { "" };
-        write!(
-            f,
-            "this peer has moved {share}the {cap} that it may in a month: start it again on {renews} (UTC), or with a \
-             higher monthly cap"
-        )
+        write!(f, "{}: start it again on {} (UTC), or with a higher monthly cap", self.cause(), self.renews)
     }
 }
 
