@@ -1,8 +1,6 @@
 # LATE 103: the changelog's step averages only buffers with BatchNorm's names
 
-**Narrowed.** The step now says to list the other buffers under `averaged`.
-
-**What a user can do.** List the other buffers under `averaged`.
+**Fixed.**
 
 ## How it showed
 
@@ -14,12 +12,9 @@ An older run lists all its buffers as fixed, among its frozen parameters, and `i
 
 ## Fix
 
-Only the step has changed. Nothing in such a file tells a buffer from a frozen parameter, so `init` would have to guess.
+Nothing in such a file tells a buffer from a frozen parameter, and `init` took it for the second. Now it refuses, unless the run's file has `averaged` or `unshared_buffers`, or names all such tensors under `frozen`.
+An export of a run whose charter names its version says that it has no buffers to average, and is not asked about. Those that earlier releases wrote are, if they fix a tensor and average none.
 
 ## Tests
 
-**No test reproduces it.** That takes an export of 5a969e5 with such a buffer, and the stored ones have none.
-
-## What is left
-
-An organiser who leaves `averaged` out learns of it only from the trainers' warning.
+`init_does_not_guess_whether_what_an_old_export_fixes_is_a_buffer`, in `crates/cli/tests/organiser/old_folders.rs`, failed before. It uses an export that b89677d wrote.

@@ -10,8 +10,8 @@ use swarmstep_node::visit::Fetched;
 use swarmstep_protocol::Epoch;
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::weights::{
-    self, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, ROLES_KEY, SCHEDULE_STEPS_KEY, SETTINGS_KEY,
-    STEPS_KEY, Slots,
+    self, AVERAGED_KEY, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, ROLES_KEY, SCHEDULE_STEPS_KEY,
+    SETTINGS_KEY, STEPS_KEY, Slots,
 };
 use swarmstep_tensor::{Chunk, Hash, Model, Role};
 use tempfile::NamedTempFile;
@@ -116,6 +116,10 @@ impl Destination {
         metadata.insert("swarmstep.extent".into(), extent(slots).to_string());
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
+        }
+        // The oldest runs fixed all their buffers, so only a later one can say that it has none to average.
+        if charter.clauses.version > 0 {
+            metadata.insert(AVERAGED_KEY.into(), "[]".into());
         }
         // An older run's roles were guessed, and a new run guesses better.
         if charter.model.steps_at_owners() && charter.original().speaks_3003() {

@@ -59,8 +59,8 @@ pub struct Weights<'a> {
     pub tied: BTreeMap<String, String>,
     /// What its metadata says under [`FIXED_KEY`].
     pub fixed: BTreeSet<String>,
-    /// What its metadata says under [`AVERAGED_KEY`].
-    pub averaged: BTreeSet<String>,
+    /// What its metadata says under [`AVERAGED_KEY`]. An export that lacks that may have any buffer among the `fixed`.
+    pub averaged: Option<BTreeSet<String>>,
     /// What its metadata says under [`ROLES_KEY`].
     pub roles: BTreeMap<String, Role>,
     /// Whether another program chose its tensors, so that they need not be exactly those of any module.

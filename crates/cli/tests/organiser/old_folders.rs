@@ -267,3 +267,17 @@ fn resuming_is_asked_for_and_refuses_what_would_not_go_on_as_the_old_run_did() {
     assert!(resumes(&|it| format!("resume = true\n{}", old_export(it))));
     init(&|_| format!("resume = true\n{RECIPE}")).assert_refused("`resume` needs weights from `swarmstep export`");
 }
+
+#[test]
+fn init_does_not_guess_whether_what_an_old_export_fixes_is_a_buffer() {
+    let run = stored("b89677d/killed");
+    let init = |dir: &str, keys: &str| {
+        let recipe =
+            fs::read_to_string(run.path("run.toml")).unwrap().replace("first.safetensors", "ada-weights.safetensors");
+        fs::write(run.path("next.toml"), recipe.replace("frozen = [\"frozen\"]", keys)).unwrap();
+        run.attempt(&format!("init next.toml --dir {dir}"))
+    };
+    init("unsaid", "").assert_refused("whether \"frozen\" is a frozen parameter or a buffer");
+    assert!(init("buffer", "averaged = ['frozen']").said.contains("the largest is \"frozen\""));
+    assert!(init("none", "averaged = []").succeeded && init("named", "frozen = ['frozen']").succeeded);
+}

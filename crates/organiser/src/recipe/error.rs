@@ -95,6 +95,11 @@ pub enum Flaw {
          the model and write them anew with `swarmstep.save_weights`; else leave `frozen` out"
     )]
     CannotUnfreeze(String),
+    #[error(
+        "this older export does not say whether {0:?} is a frozen parameter or a buffer: list under `averaged` the buffers \
+         that the model changes, such as moving means, or write `averaged = []` if it has none but BatchNorm's"
+    )]
+    MayBeBuffer(String),
     #[error("missing field `weights`: name a file of first weights, or a `model` or `config` under [job]")]
     WeightsNotNamed,
     #[error("{0}")]

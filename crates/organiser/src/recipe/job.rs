@@ -76,7 +76,7 @@ impl Job {
         weights.tensors.retain(|name, _| is_kept(name));
         weights.tied.retain(|name, _| is_kept(name));
         weights.fixed.retain(is_kept);
-        weights.averaged.retain(is_kept);
+        weights.averaged.iter_mut().for_each(|averaged| averaged.retain(is_kept));
     }
 }
 

@@ -25,7 +25,7 @@ pub(super) fn resolve(file: &File) -> Result<Option<LocalSteps>, Mistake> {
     checked(file.codec.as_ref(), "codec", rule, |&codec| LocalSteps::bears(codec))?;
     checked(keys.lookahead.as_ref(), "lookahead", "left out with `local_steps`", |_| false)?;
     checked(keys.cautious.as_ref(), "cautious", "left out with `local_steps`", |&it| !it)?;
-    if let Some(name) = file.averaged.first() {
+    if let Some(name) = file.averaged.iter().flatten().next() {
         return Err(Mistake::at(name, Flaw::AveragedUnderLocalSteps));
     }
     let is_rate = |rate: &f64| (1e-6..=LocalSteps::MAX_RATE).contains(rate);

@@ -115,8 +115,7 @@ struct File {
     // for any run across the internet. See journal/finding-the-swarm.md.
     rendezvous: Option<bool>,
     frozen: Option<Spanned<Vec<Spanned<String>>>>,
-    #[serde(default)]
-    averaged: Vec<Spanned<String>>,
+    averaged: Option<Vec<Spanned<String>>>,
     #[serde(default)]
     unshared_buffers: Vec<Spanned<String>>,
     #[serde(default)]

@@ -67,11 +67,11 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
 
     let is_statistic = |name: &&String| published::is_statistic(name) && !name.starts_with(UNSAVED_PREFIX);
     let mut averaged: BTreeSet<&String> = weights.tensors.keys().filter(is_statistic).collect();
-    for name in &weights.averaged {
+    for name in weights.averaged.iter().flatten() {
         averaged.insert(listed(name)?);
     }
     let mut by_organiser = BTreeSet::new();
-    for pattern in &file.averaged {
+    for pattern in file.averaged.iter().flatten() {
         by_organiser.extend(matching(pattern)?);
     }
     averaged.extend(&by_organiser);
@@ -101,6 +101,11 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
     // The metadata does not tell a frozen parameter from a buffer, which must never be trained.
     if let Some((list, name)) = file.frozen.as_ref().filter(|_| frozen.is_empty()).zip(fixed_by_weights.first()) {
         return Err(Mistake::at(list, Flaw::CannotUnfreeze(name.clone())));
+    }
+    let is_old_export = weights.epoch.is_some() && weights.averaged.is_none();
+    let is_unsaid = is_old_export && file.averaged.is_none() && file.unshared_buffers.is_empty();
+    if let Some(name) = fixed_by_weights.first().filter(|_| is_unsaid) {
+        return Err(Mistake::at(&file.weights, Flaw::MayBeBuffer(name.clone())));
     }
     if fixed.len() == weights.tensors.len() {
         return Err(match frozen.last() {
