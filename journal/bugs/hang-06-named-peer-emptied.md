@@ -1,8 +1,6 @@
 # HANG 6: the peer that invitations name never comes back from an empty disk
 
-**Narrowed.** A peer that has no charter listens while it searches, and takes the charter from a member who calls. Their calls must get through.
-
-**What a user can do.** Give `--peer`.
+**Fixed.** A peer that has no charter listens while it searches, has its router forward the port, and takes the charter from a member who calls.
 
 ## How it showed
 
@@ -36,7 +34,10 @@ can bring the true charter, with addresses of its own choice. The invitation's p
 Four invitations could hold all four places for charters, by sending nothing, and later those for long ones, by sending 1 MB. Volunteers no longer share places for long charters. The tests, in
 `crates/node/src/net/tests/scouting.rs`, failed before: `four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer` and `members_that_stall_in_long_charters_do_not_keep_out_one_that_is_long_too`.
 
-## What is left
+## Behind a router
 
-It must be started with `--listen` and its old port, and calls must get through: a router is asked to forward the port only once the peer has the charter.
-**No test reproduces it.** Otherwise give it a member's address with `--peer`.
+The router was asked to forward the port only once the peer had the charter, so no call got through. Now it is asked after five seconds in which nobody has answered, if the port was given.
+`the_peer_that_invitations_name_comes_back_from_an_empty_disk_behind_its_router`, in `crates/cli/tests/nat/upnp.rs`, failed before.
+
+The peer must be started as it was, with `--listen` and the port that invitations name. On another port it knows no live address and nobody knows its own, which is [LIMIT 5](no-complete-fix.md#limit-5-a-peer-knows-no-live-address).
+We did not have it guess the port from its invitation: a newcomer on the first peer's machine would then take that port whenever the first peer was off.

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use swarmstep_protocol::rendezvous::{ASK_AFTER, ASK_EVERY};
 use swarmstep_trust::door::{Pace, Rebuff};
 use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
@@ -16,7 +16,8 @@ use tracing::{debug, warn};
 
 use crate::admission::callers;
 use crate::admission::errand::{self, ErrandError};
-use crate::net::VERSION;
+use crate::keys::Identity;
+use crate::net::{PortMapping, VERSION};
 use crate::rendezvous::Rendezvous;
 use crate::transport::RawTransport;
 use crate::{Config, JoinError, StartError, disk, places};
@@ -62,19 +63,33 @@ pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCha
         (_, Some(given)) if given.run() != invitation.run() => return Err(JoinError::AnotherCharter.into()),
         (Some(kept), _) => kept,
         (None, Some(given)) => given.clone(),
-        (None, None) => {
-            let places = places_of(&invitation, &config.bootstrap);
-            let rendezvous = Rendezvous::start(&invitation, &config.dht).map_err(StartError::Threads)?;
-            tokio::select! {
-                fetched = fetch((config.transport)(), &invitation, &places, rendezvous, config.search_patience) => fetched?,
-                (charter, addresses) = callers::await_charter((config.transport)(), config.listen, VERSION, &invitation) => {
-                    config.bootstrap.extend(addresses);
-                    charter
-                }
-            }
-        }
+        (None, None) => search(config, &invitation).await?,
     };
     Ok((invitation, charter))
+}
+
+/// Asks the swarm for the charter, and meanwhile listens for a member who brings it.
+async fn search(config: &mut Config, invitation: &Invitation) -> Result<SignedCharter, StartError> {
+    let places = places_of(invitation, &config.bootstrap);
+    let rendezvous = Rendezvous::start(invitation, &config.dht).map_err(StartError::Threads)?;
+    let (listen, may_map, mut mapping) = (config.listen, config.upnp && config.listen.port() != 0, None);
+    let outside_port = config.public_address.map(|it| it.port()).filter(|&port| port != 0).unwrap_or(listen.port());
+    // If nobody answers, this may be the peer that invitations name, and the members' calls must pass its router.
+    let open_port = async {
+        sleep(PROMPT).await;
+        mapping = may_map.then(|| PortMapping::start(listen, Some(outside_port), Identity::generate().key())).flatten();
+        std::future::pending().await
+    };
+    let found = tokio::select! {
+        fetched = fetch((config.transport)(), invitation, &places, rendezvous, config.search_patience) => fetched,
+        (charter, addresses) = callers::await_charter((config.transport)(), listen, VERSION, invitation) => {
+            config.bootstrap.extend(addresses);
+            Ok(charter)
+        }
+        never = open_port => never,
+    };
+    OptionFuture::from(mapping.map(PortMapping::close)).await;
+    Ok(found?)
 }
 
 fn uninvited(folder: &Path) -> JoinError {

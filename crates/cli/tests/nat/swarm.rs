@@ -72,6 +72,8 @@ pub struct Swarm {
     newest_epoch: u64,
     tell: mpsc::Sender<(&'static str, Adopted)>,
     told: mpsc::Receiver<(&'static str, Adopted)>,
+    /// The only place that trainers' invitations name, if not the usual ones.
+    pub named: Option<SocketAddr>,
     pub founder: Host,
     pub internet: Internet,
     folder: TempDir,
@@ -98,6 +100,7 @@ impl Swarm {
             newest_epoch: 0,
             tell,
             told,
+            named: None,
             founder: internet.host().unwrap(),
             internet,
             folder: TempDir::new().unwrap(),
@@ -129,7 +132,9 @@ impl Swarm {
 
     /// Starts a peer that trains. It is not told `address`: that is what it should find out.
     pub fn join(&mut self, name: &'static str, host: &Host, way: Way, address: Option<SocketAddr>) {
-        let invitation = self.as_organiser(&["invite", name, "--dir", "run"]);
+        let named = self.named.map(|place| format!("--peer={place}"));
+        let invitation =
+            self.as_organiser(&Vec::from_iter(["invite", name, "--dir", "run"].into_iter().chain(named.as_deref())));
         let Way { port, also_knows, public_address, .. } = way;
         let orders = Orders { invitation, folder: name.into(), port, also_knows, public_address };
         let mut command = host.command(std::env::current_exe().unwrap());

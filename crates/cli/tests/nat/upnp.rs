@@ -74,3 +74,23 @@ fn volunteers_are_found_dialable_though_a_proxy_hides_their_addresses_from_the_f
         swarm.train_together();
     }
 }
+
+#[test]
+fn the_peer_that_invitations_name_comes_back_from_an_empty_disk_behind_its_router() {
+    let Some(mut swarm) = Swarm::found_to_go_on_alone() else { return };
+    let (mut home, mut other_home) = (swarm.home(Nat::PortPreserving), swarm.home(Nat::PortPreserving));
+    home.serve_upnp(swarm.folder()).unwrap();
+    let (host, other, place) = (home.host().unwrap(), other_home.host().unwrap(), at(&home.outside));
+    swarm.join("ada", &host, UPNP, Some(place));
+    swarm.train_together();
+    swarm.named = Some(place);
+    swarm.join("ben", &other, Way::default(), None);
+    swarm.train_together();
+    swarm.leave("ada");
+    assert_eq!(home.upnp_forwards().unwrap(), 0);
+
+    swarm.join("emptied", &host, UPNP, Some(place));
+    swarm.train_together();
+    swarm.leave("emptied");
+    assert_eq!(home.upnp_forwards().unwrap(), 0);
+}

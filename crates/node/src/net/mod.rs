@@ -59,7 +59,7 @@ use self::lanes::Parcel;
 use self::link::Report;
 use self::members::Members;
 use self::own_address::OwnAddress;
-use self::port_mapping::PortMapping;
+pub(crate) use self::port_mapping::PortMapping;
 use self::reach::Reach;
 use self::routing::Porch;
 use self::sessions::Sessions;

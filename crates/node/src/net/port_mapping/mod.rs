@@ -54,7 +54,7 @@ struct Request {
 }
 
 /// A task that keeps a port forwarded for as long as it can.
-pub(super) struct PortMapping {
+pub(crate) struct PortMapping {
     /// The router's outside address and the port on it, while there is one.
     pub outside: watch::Receiver<Option<SocketAddr>>,
     /// The port at which this peer is known to be dialable.
@@ -66,7 +66,7 @@ pub(super) struct PortMapping {
 impl PortMapping {
     /// Forwards a port to `listen`: `fixed_port`, if that is given. `None` if the environment forbids it, or no router
     /// could reach that address.
-    pub(super) fn start(listen: SocketAddr, fixed_port: Option<u16>, owner: PeerKey) -> Option<Self> {
+    pub(crate) fn start(listen: SocketAddr, fixed_port: Option<u16>, owner: PeerKey) -> Option<Self> {
         if listen.ip().is_loopback() || std::env::var_os(SWITCH).is_some_and(|value| value != "1") {
             return None;
         }
@@ -84,7 +84,7 @@ impl PortMapping {
     }
 
     /// Has the router close the port again.
-    pub(super) async fn close(self) {
+    pub(crate) async fn close(self) {
         drop(self.stop);
         let _ = self.task.await;
     }
