@@ -1,8 +1,6 @@
 # LATE 881: a look at the loader in the middle of a pass raises late
 
-**Open.** **No test reproduces it.** No fix has been tried.
-
-**What a user can do.** Give the look a DataLoader of its own.
+**Fixed.**
 
 ## How it showed
 
@@ -11,4 +9,14 @@ An accelerate loop called `next(iter(loader))` in the middle of a pass. It got `
 
 ## Cause
 
-A sampler serves one iterator at a time. The look begins a second, and the first raises at its next draw. This was read from the code, and not checked.
+A `Feed` serves one pass at a time. The look began a second, and the first raised at its next draw. accelerate's loops have gone since, but the callbacks of `Trainer` and Lightning were given the same object.
+Under Lightning, the batch that followed the look was also handed in with the look's rows.
+
+## Fix
+
+A program finds a `Look` as the training loader. It has the feed's length and settings, and iterates the user's own loader. So it draws no rows from the swarm, and one rank may look alone.
+Passes that are independent of each other were the other option, but a look would then have used up rows, and Lightning does not say from which iterator a batch came.
+
+## Tests
+
+`test_a_look_at_the_training_loader_in_mid_pass_changes_nothing`, in `python/tests/test_frameworks.py`, failed before under both frameworks.

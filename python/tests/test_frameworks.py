@@ -180,3 +180,18 @@ def test_a_batch_that_lightnings_module_leaves_out_does_not_count(office, precis
     epochs = job.run(lambda job: with_lightning(job, left_out={2, 7}))
     assert not job.drops
     assert_is_sgd(original, job.model, epochs, 1e-4 if precision == "no" else 3e-2)
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_look_at_the_training_loader_in_mid_pass_changes_nothing(office, monkeypatch, framework):
+    def look(loader):
+        looks.append((len(loader), len(next(iter(loader))["labels"])))
+
+    def on_step_begin(*_, train_dataloader, **__):
+        look(train_dataloader)
+
+    monkeypatch.setattr(transformers.DefaultFlowCallback, "on_step_begin", on_step_begin)
+    monkeypatch.setattr(Module, "on_train_batch_start", lambda self, *_: look(self.trainer.train_dataloader))
+    original, job, looks = begin(office), Job(office, steps=30, accumulation=2), []
+    assert_is_sgd(original, job.model, job.run(framework), 1e-4)
+    assert set(looks) == {(52, BATCH)} and not job.drops

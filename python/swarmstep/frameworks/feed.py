@@ -128,6 +128,24 @@ class Feed:
         )
 
 
+class Look:
+    """What a program finds as the training loader. Its batches are those of the user's own, so a pass is left alone."""
+
+    def __init__(self, feed: Feed) -> None:
+        self._feed = feed
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("_"):
+            raise AttributeError(name)
+        return getattr(self._feed, name)
+
+    def __len__(self) -> int:
+        return len(self._feed)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._feed._like)
+
+
 class _NoSuchCount(LossError):
     pass
 

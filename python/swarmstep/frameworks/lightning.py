@@ -11,8 +11,9 @@ from lightning.pytorch.strategies import DDPStrategy
 
 from ..errors import DataSetError, LossError
 from ..peer.member import Invitation, Settings
+from ..training.distributed import DistributedOptimizer
 from . import replaced
-from .feed import Collated, Feed, with_its_keys
+from .feed import Collated, Feed, Look, with_its_keys
 from .joining import FrameworkOptimizer, Joiner, RunsSchedule
 from .loaders import plain_pass
 
@@ -40,6 +41,11 @@ class Trainer(lightning.Trainer):
     def swarm(self) -> FrameworkOptimizer:
         """The `swarmstep.Optimizer`, once `fit` has begun."""
         return self._joiner.optimizer
+
+    @property
+    def train_dataloader(self) -> Any:
+        loader = super().train_dataloader
+        return Look(loader) if isinstance(loader, Feed) else loader
 
 
 class _Peer(lightning.Callback):
@@ -77,6 +83,9 @@ class _Peer(lightning.Callback):
             # The swarm scales the loss itself.
             trainer.precision_plugin.scaler = torch.amp.GradScaler(enabled=False)
         trainer._signal_connector._sigterm_notifier_fn = functools.partial(_note_sigterm, trainer)
+        if isinstance(swarm := self._joiner.optimizer, DistributedOptimizer):
+            # Lightning acts on the signal only between batches, and in a pause none comes.
+            swarm._meetings.must_end = lambda: trainer.received_sigterm
 
     def _make_loader(self, trainer: Any) -> Feed:
         source = trainer.fit_loop._data_source

@@ -16,7 +16,7 @@ from ..errors import LossError, ModelMismatchError
 from ..peer.member import Invitation, Settings
 from . import replaced
 from .counts import has_factor
-from .feed import Collated, Feed
+from .feed import Collated, Feed, Look
 from .joining import FrameworkOptimizer, Joiner, RunsSchedule
 from .loaders import PassSize, plain_pass
 
@@ -63,6 +63,7 @@ class Trainer(transformers.Trainer):
         # Plain overrides would give way to those of a user's subclass.
         with (
             _replacing(self.accelerator, prepare_model=prepare_model),
+            _replacing(self.callback_handler, on_train_begin=self._begin_callbacks),
             _replacing(
                 self,
                 get_train_dataloader=functools.partial(self._join, self.get_train_dataloader),
@@ -91,6 +92,11 @@ class Trainer(transformers.Trainer):
         rows: Any = self.train_dataset if self._rows is None else self._rows
         self._feed = _Feed(swarm, theirs, size, self.args.gradient_accumulation_steps, rows)
         return self._feed
+
+    def _begin_callbacks(self, *arguments: Any) -> Any:
+        handler: Any = self.callback_handler
+        handler.train_dataloader = Look(self._feed)
+        return type(handler).on_train_begin(handler, *arguments)
 
     def _use_runs_optimizer(self, create_theirs: Callable[..., object], *arguments: Any) -> torch.optim.Optimizer:
         is_stock = getattr(create_theirs, "__func__", None) is transformers.Trainer.create_optimizer
