@@ -1,8 +1,6 @@
 # HANG 880: a paused job hangs after SIGTERM to rank 1
 
-**Open.** **No test reproduces it.** No fix has been tried.
-
-**What a user can do.** Signal rank 0.
+**Fixed.**
 
 ## How it showed
 
@@ -11,4 +9,12 @@ Lightning's own launcher ran two ranks, the run was paused, and rank 1 alone got
 
 ## Cause
 
-Only rank 0 has swarmstep's handler, and it waits for its turn. This was read from the code, and not checked.
+Lightning's handler only notes the signal, for the end of a batch, and in a pause none comes. And rank 0 learnt that another rank had raised only once it had a turn, so Ctrl-C on rank 1 did not end it either.
+
+## Fix
+
+A rank that waits for the others ends if Lightning has noted the signal. While rank 0 waits for a turn, it looks twenty times a second whether the next meeting has been called off.
+
+## Tests
+
+`test_in_a_pause_a_signal_to_another_rank_than_the_peers_ends_all_too`, in `python/tests/test_framework_ranks.py`, hung before with both signals.

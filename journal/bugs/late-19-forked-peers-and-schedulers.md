@@ -1,8 +1,6 @@
 # LATE 19: a peer in a forked child was mute and did not leave in good order, and two schedulers raised
 
-**Narrowed.** A child's peer speaks, and leaves in good order whichever thread makes it, and when. A signal can still end one abruptly that was made after the child's target had returned.
-
-**What a user can do.** Make the peer in the child's target.
+**Fixed.**
 
 ## How it showed
 
@@ -43,10 +41,8 @@ A sixth hung a thread that polled `is_alive()` of all others. The waiting thread
 None. The tester also saw that a write in place which changes no value, such as that of `Embedding(max_norm=...)`, has every batch dropped, with a warning. That is kept on purpose:
 it looks the same as a loop that moves the weights, computes a gradient there, and moves them back.
 
-## What is left
+## The last two, and the cause of all
 
-Only a main thread can set a signal's handler. If a thread makes the peer after the child's target has returned, the main thread is already in its last wait, so Ctrl-C ends the child as a crash would.
-Nothing saved is lost. The expected failure is the late case of `test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c`.
-
-The waiting thread is counted by `threading.active_count()`. A child's thread that waits for that count to fall, with its peer open, waits for ever. Only Python's private tables could hide it.
-The expected failure is `test_it_may_wait_until_the_count_of_threads_has_fallen`. The tester who found that could not break polling, timed joins or joins from a second thread.
+The waiting thread could set no handler for Ctrl-C if the peer was made late, and `threading.active_count()` counted it. Every mend above had hidden that thread a little better.
+It is gone now. A forked child always ends in `os._exit`, on its main thread, after its wait for the others and whatever a signal has raised there. So the peer wraps that function, and leaves in it if `multiprocessing` is ending the child.
+That deleted 60 lines. The late case of `test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c` and `test_it_may_wait_until_the_count_of_threads_has_fallen` were the expected failures.

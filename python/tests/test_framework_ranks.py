@@ -1,5 +1,6 @@
 """Two ranks of a job under Trainer or Lightning are one peer. Each is a process that runs this file."""
 
+import json
 import os
 import signal
 import sys
@@ -11,7 +12,7 @@ import swarmstep
 import test_frameworks
 import torch
 import torch.distributed as dist
-from runs import ON_LOOPBACK, PATIENCE_S
+from runs import ON_LOOPBACK, PATIENCE_S, command, wait_until
 from swarmstep.training.objective import is_experimenting
 from test_frameworks import BATCH, DATA, Job, assert_is_sgd, begin, llama
 from torch.utils.data import DataLoader
@@ -62,10 +63,19 @@ def with_sigterm_under_lightning(job):
     test_frameworks.with_lightning(job)
 
 
-def play(office, monkeypatch, loop):
+def with_no_end_under_lightning(job):
+    test_frameworks.Module.on_train_batch_end = lambda *_: (job.out.parent / "training").touch()
+    job.steps = 10**6
+    test_frameworks.with_lightning(job)
+
+
+def start(office, monkeypatch, loop):
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo" if os.uname().sysname == "Linux" else "lo0")
-    ranks = [office.spawn(sys.executable, __file__, loop, rank, office.folder, stdout=None) for rank in (0, 1)]
-    return [rank.wait(PATIENCE_S) for rank in ranks]
+    return [office.spawn(sys.executable, __file__, loop, rank, office.folder, stdout=None) for rank in (0, 1)]
+
+
+def play(office, monkeypatch, loop):
+    return [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, loop)]
 
 
 @pytest.mark.parametrize(
@@ -93,6 +103,20 @@ def test_sigterm_ends_all_ranks_under_lightning(office, monkeypatch):
     assert play(office, monkeypatch, "with_sigterm_under_lightning")[0] == 128 + signal.SIGTERM
 
 
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGINT])
+def test_in_a_pause_a_signal_to_another_rank_than_the_peers_ends_all_too(office, monkeypatch, ending):
+    def status():
+        return json.loads(command("status", "--json", "--dir", office.first_folder))
+
+    begin(office)
+    ranks = start(office, monkeypatch, "with_no_end_under_lightning")
+    wait_until((office.folder / "training").exists)
+    command("amend", "--dir", office.dir, "--peer", wait_until(lambda: status()["dialable_at"]), "--yes", "--pause")
+    wait_until(lambda: status()["phase"] == "paused")
+    ranks[1].send_signal(ending)
+    assert [rank.wait(PATIENCE_S) for rank in ranks] == [int(ending == signal.SIGINT)] * 2
+
+
 def main(loop, rank, folder):
     def note(_, inputs):
         if not is_experimenting():
@@ -102,6 +126,8 @@ def main(loop, rank, folder):
     os.environ |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "0"}
     dist.init_process_group("gloo", (folder / "meeting").as_uri(), world_size=2, rank=int(rank))
     warnings.simplefilter("ignore")
+    # A shell makes its background jobs ignore Ctrl-C, and the tests may be one.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     job, texts = Job(None, steps=12, accumulation=2, ranks=2), []
     job.peer, job.out = ON_LOOPBACK | {"folder": folder / "run" / "first-peer"}, folder / "out"
     job.model.model.embed_tokens.register_forward_pre_hook(note)

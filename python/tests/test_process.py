@@ -5,10 +5,11 @@ import os
 import signal
 import socket
 import subprocess
+import sys
 
 import psutil
 import pytest
-from runs import COMMAND, PATIENCE_S, ROOT, KnownIssue, command, wait_until
+from runs import COMMAND, PATIENCE_S, ROOT, command, wait_until
 
 
 def test_the_package_and_the_peer_need_no_torch(office):
@@ -321,10 +322,7 @@ def test_a_childs_peer_stays_open_for_a_thread_that_another_thread_has_started(o
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
-LATE_PEER = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 19: only a main thread can set a handler")
-
-
-@pytest.mark.parametrize("is_made_late", [False, pytest.param(True, marks=LATE_PEER)])
+@pytest.mark.parametrize("is_made_late", [False, True])
 def test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c(office, is_made_late):
     office.init(1)
     code = f"""
@@ -347,8 +345,7 @@ def test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c(office
         multiprocessing.get_context("fork").Process(target=begin).start()
     """
     assert office.script(code, env=with_faults(office)).communicate(timeout=PATIENCE_S)[0] == "trained\n"
-    if not list((office.first_folder / "states").glob(f"{3:012}-*")):
-        raise KnownIssue("the newest state was not stored")
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
 @pytest.mark.parametrize("closes", [False, True])
@@ -399,7 +396,6 @@ def test_it_may_poll_them_too_while_its_peer_is_open(office):
     assert process.communicate(timeout=PATIENCE_S)[0] == "ended\n"
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 19: the thread that closes the peer is counted")
 def test_it_may_wait_until_the_count_of_threads_has_fallen(office):
     office.init(1)
     process = office.script("""
@@ -414,8 +410,7 @@ def test_it_may_wait_until_the_count_of_threads_has_fallen(office):
 
         multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(target=train).start()).start()
     """)
-    if int(process.communicate(timeout=PATIENCE_S)[0]) > 0:
-        raise KnownIssue("the count has risen by a thread that waits for this one")
+    assert process.communicate(timeout=PATIENCE_S)[0] == "0\n"
 
 
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
@@ -520,3 +515,24 @@ def test_the_command_leaves_on_ctrl_c_and_passes_on_its_exit_code(office):
 def test_the_packages_command_has_no_lab():
     done = subprocess.run([COMMAND, "lab", "--help"], capture_output=True, text=True)
     assert done.returncode == 2 and "unrecognized subcommand 'lab'" in done.stderr
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only there are workers forked")
+def test_a_loaders_worker_cannot_be_a_peer_since_it_has_given_up_the_codecs_tables(office):
+    office.init(1)
+    process = office.script("""
+        from torch.utils.data import DataLoader
+
+        def collate(_):
+            try:
+                swarmstep.Peer(**first)
+            except swarmstep.StoppedError as error:
+                return str(error)
+
+        with swarmstep.Peer(**first) as peer:
+            print(*DataLoader([0], num_workers=1, collate_fn=collate, multiprocessing_context="fork"))
+            while peer.epoch < 3:
+                peer.step([1], 16)
+    """)
+    assert process.communicate(timeout=PATIENCE_S)[0] == "a loader's worker cannot be a peer\n"
+    assert process.returncode == 0

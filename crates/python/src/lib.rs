@@ -69,10 +69,18 @@ fn call_without_handlers(py: Python<'_>, work: Py<PyAny>) -> PyResult<()> {
     })
 }
 
+/// Frees a loader's worker, which has just been forked, of its copy of the peer's states and sums.
+#[pyfunction]
+#[allow(unsafe_code, reason = "only the caller knows that the values are of no more use")]
+fn shed_values() {
+    // SAFETY: no array of Python's is in Rust's memory, an inherited node refuses to work, and so does a new one.
+    unsafe { swarmstep_node::shed_values() }
+}
+
 #[pymodule]
 mod _core {
     #[pymodule_export]
-    use super::{call_without_handlers, command, fingerprint};
+    use super::{call_without_handlers, command, fingerprint, shed_values};
     #[pymodule_export]
     use crate::checksum::checksum;
     #[pymodule_export]

@@ -75,6 +75,9 @@ impl PyNode {
         patience_s: Option<f64>,
         show_progress: bool,
     ) -> PyResult<Self> {
+        if swarmstep_node::has_shed_values() {
+            return Err(StoppedError::new_err("a loader's worker cannot be a peer"));
+        }
         let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
         let named = invitation.iter().flat_map(|invitation| invitation.peers());
         let no_route = JoinError::NoRoute(named.cloned().collect());
@@ -168,8 +171,9 @@ impl PyNode {
         Some((life.status_port.into_iter().chain([life.address.port()]).collect(), dialled.collect()))
     }
 
-    /// Waits until the node wants a batch, or the run is over.
-    fn wait(&self, py: Python<'_>) -> PyResult<Turn> {
+    /// Waits until the node wants a batch, or the run is over. A long wait calls `meanwhile` often, and ends if that raises.
+    #[pyo3(signature = (meanwhile=None))]
+    fn wait(&self, py: Python<'_>, meanwhile: Option<Py<PyAny>>) -> PyResult<Turn> {
         let (life, mut found_at) = (self.life()?, Instant::now());
         // An end that the voters confirmed while the loop was in a batch may have been taken back since.
         let mut is_end_stale = life.desk.last_seal().is_some();
@@ -191,6 +195,9 @@ impl PyNode {
             }
             if self.is_run_closed && life.handle.waiting().is_some() {
                 return Some(Err(errors::RunEndedError::new_err("the run is closed, and its other peers have left")));
+            }
+            if let Some(Err(error)) = meanwhile.as_ref().map(|it| Python::attach(|py| it.call0(py).map(drop))) {
+                return Some(Err(error));
             }
             let has_state = life.desk.papers().has_state();
             if has_state || life.handle.status().phase != Phase::Searching {

@@ -2,6 +2,7 @@
 
 A child has copies of all descriptors. If the parent were killed, these would keep its folder locked, its port taken
 and its connections open, so that neither could it start again nor the swarm notice at once that it had gone.
+A worker would also keep a second copy of the peer's memory.
 """
 
 import os
@@ -9,11 +10,14 @@ import socket
 import stat
 import sys
 import threading
+import traceback
 import weakref
 from contextlib import suppress
 from ipaddress import ip_address
 
 from .. import _core
+
+_LOADERS_MODULE = "torch.utils.data.dataloader"
 
 _nodes: "weakref.WeakSet[_core.Node]" = weakref.WeakSet()
 
@@ -61,6 +65,9 @@ class _Claims(threading.local):
                     if self.include(descriptor):
                         os.dup2(nothing.fileno(), descriptor, inheritable=False)
         socket.setdefaulttimeout(timeout)
+        # Any other child may make a peer of its own.
+        if any(frame.f_globals.get("__name__") == _LOADERS_MODULE for frame, _ in traceback.walk_stack(None)):
+            _core.shed_values()
 
 
 def guard(node: _core.Node) -> None:

@@ -11,11 +11,10 @@ import threading
 import time
 import warnings
 import weakref
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, SupportsFloat, TypedDict, TypeVar
+from typing import TYPE_CHECKING, Any, NoReturn, SupportsFloat, TypedDict, TypeVar
 
 import numpy as np
 
@@ -43,8 +42,7 @@ MOST_TARGETS_IN_A_BATCH = 4
 SAMPLES_ALWAYS_ALLOWED = 1024
 """A batch that is larger than both of these is taken to be miscounted."""
 
-_CLOSER_POLL_S = 0.1
-"""How often `_Closer` looks whether the program has closed the peer itself."""
+_STAY_POLL_S = 0.1
 
 MOST_LOAD_TRIES = 4
 """Signals do not reach a load, but a device can fail, and a debugger can throw an exception into a thread."""
@@ -118,13 +116,8 @@ class Member:
 
     def _start_node(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> Run:
         self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
-        node = weakref.ref(self._node)
         if multiprocessing.parent_process() is not None:
-            # Such a child ends without the interpreter's exit.
-            multiprocessing.util.Finalize(None, _leave_after_other_threads, [node], exitpriority=0)
-            if multiprocessing.util.is_exiting():
-                # Its target has returned, so its finalizers may have run already.
-                _Closer(node).start()
+            _leave_as_child_ends(weakref.ref(self._node))
         signals.leave_on_signals(self._node)
         forks.guard(self._node)
         return _run(self._node.run())
@@ -155,8 +148,8 @@ class Member:
         self._turn, self._last_turn = None if turn.is_last else turn, turn
         self._weight_per_sample = weight_per_sample or self._weight_per_sample
 
-    def _await_turn(self) -> tuple[_core.Turn, float | None]:
-        turn = self._node.wait()
+    def _await_turn(self, meanwhile: Callable[[], None] | None = None) -> tuple[_core.Turn, float | None]:
+        turn = self._node.wait(meanwhile)
         return turn, self._node.weight_per_sample(turn)
 
     def _take_planes(self, turn: _core.Turn) -> tuple[_core.Plane, _core.Plane]:
@@ -233,7 +226,7 @@ class Member:
         while self.ended and (is_needed := self._is_needed_after_end()) is not False:
             if is_needed:
                 signals.exit_if_terminated()
-                time.sleep(_CLOSER_POLL_S)
+                time.sleep(_STAY_POLL_S)
             else:
                 self._take_turn()
 
@@ -364,53 +357,23 @@ def _leave(node: _core.Node) -> None:
     node.close(signals.is_terminated() or any(isinstance(error, KeyboardInterrupt) for error in errors))
 
 
-def _leave_after_other_threads(node: "weakref.ref[_core.Node]") -> None:
-    """`multiprocessing` runs its finalizers before it waits for threads, which may be training still."""
-    if _awaited_threads():
-        # Some, such as a pool's workers, end only once this thread has moved on.
-        _Closer(node).start()
-    elif (alive := node()) is not None:
-        _leave(alive)
+def _leave_as_child_ends(node: "weakref.ref[_core.Node]") -> None:
+    """A forked child of `multiprocessing` ends without the interpreter's exit.
 
+    Its finalizers run before it waits for its threads, which may be training still, or have yet to make a peer. All
+    that follows that wait, whether it returns or a signal raises in it, is `os._exit`.
+    """
+    end = os._exit
 
-def _awaited_threads() -> list[threading.Thread]:
-    """The program's threads for which its main thread waits as it exits."""
-    others = [it for it in threading.enumerate() if it is not threading.main_thread()]
-    return [it for it in others if not it.daemon and not isinstance(it, _Closer)]
+    def leave_and_end(status: int) -> NoReturn:
+        try:
+            is_childs_end = multiprocessing.util.is_exiting() and threading.current_thread() is threading.main_thread()
+            if is_childs_end and (alive := node()) is not None and alive.is_open():
+                _leave(alive)
+        finally:
+            end(status)
 
-
-class _Closer(threading.Thread):
-    """Closes a peer once the program's threads have ended, and those that they have started meanwhile."""
-
-    def __init__(self, node: "weakref.ref[_core.Node]") -> None:
-        super().__init__(daemon=False)
-        self._node = node
-        signals.last_acts.append(self._leave)
-        signals.act_on_ctrl_c()
-
-    def run(self) -> None:
-        threading.main_thread().join()
-        while (threads := _awaited_threads()) and self._is_open():
-            # One that is being started cannot be joined yet.
-            with suppress(RuntimeError):
-                threads[0].join(_CLOSER_POLL_S)
-        self._leave()
-
-    def join(self, timeout: float | None = None) -> None:
-        """Returns at once to a thread that this one waits for. A program may join all threads that it finds."""
-        if threading.current_thread() not in _awaited_threads():
-            super().join(timeout)
-
-    def is_alive(self) -> bool:
-        """False to a thread that this one waits for. A program may poll all threads that it finds."""
-        return super().is_alive() and threading.current_thread() not in _awaited_threads()
-
-    def _is_open(self) -> bool:
-        return (alive := self._node()) is not None and alive.is_open()
-
-    def _leave(self) -> None:
-        if (alive := self._node()) is not None:
-            _leave(alive)
+    os._exit = leave_and_end
 
 
 def read(plane: _core.Plane, size: int, offset: int = 0) -> Values:

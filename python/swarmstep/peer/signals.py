@@ -11,7 +11,6 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Callable
 from contextlib import suppress
 from types import FrameType
 
@@ -33,8 +32,6 @@ _exit_code = 0
 _terminated_at = 0.0
 interrupted_at = -math.inf
 """When Ctrl-C was last raised, since `note_interrupts`."""
-last_acts: list[Callable[[], None]] = []
-"""What a handler must do itself, since nothing will run after its exception."""
 
 
 def leave_on_signals(node: _core.Node) -> None:
@@ -74,13 +71,6 @@ def _watch(watch: _core.SignalWatch) -> None:
         watch.end_process(number)
 
 
-def act_on_ctrl_c() -> None:
-    """From now on Ctrl-C does the last acts too. A handler of the program's own is left alone."""
-    is_default = signal.getsignal(signal.SIGINT) in (signal.default_int_handler, _note_interrupt)
-    if threading.current_thread() is threading.main_thread() and is_default:
-        signal.signal(signal.SIGINT, _interrupt)
-
-
 def note_interrupts() -> None:
     """From now on Ctrl-C sets `interrupted_at`. A handler of the program's own is left alone."""
     is_default = signal.getsignal(signal.SIGINT) is signal.default_int_handler
@@ -116,8 +106,6 @@ def _exit(number: int, _frame: FrameType | None) -> None:
     if is_repeated or not is_terminated():
         signal.signal(number, signal.SIG_DFL)
         signal.raise_signal(number)
-    for act in last_acts:
-        act()
     # It raises if the interpreter is waiting for threads already. The exception below ends that wait.
     with suppress(RuntimeError):
         threading._register_atexit(_leave_before_other_threads)  # type: ignore[attr-defined]
@@ -142,16 +130,6 @@ def _end_other_threads() -> None:
         os._exit(_exit_code)
 
 
-def _interrupt(_number: int, _frame: FrameType | None) -> None:
-    signal.signal(signal.SIGINT, signal.default_int_handler)
-    try:
-        raise KeyboardInterrupt
-    finally:
-        # They see the exception, and so do not wait for ever for a disk.
-        for act in last_acts:
-            act()
-
-
 def _let_go() -> None:
     for number in _ENDINGS:
         if signal.getsignal(number) is _exit or (number in _watched and signal.getsignal(number) == signal.SIG_DFL):
@@ -162,4 +140,3 @@ def _let_go() -> None:
 if sys.platform != "win32":
     os.register_at_fork(after_in_child=_let_go)
     os.register_at_fork(after_in_child=_terminated.clear)
-    os.register_at_fork(after_in_child=last_acts.clear)

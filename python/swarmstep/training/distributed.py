@@ -230,7 +230,7 @@ class DistributedOptimizer(Optimizer):
         offer = None
         if self._is_peer:
             signals.exit_if_terminated()
-            turn, weight = super()._await_turn()
+            turn, weight = super()._await_turn(self._meetings.heed_call_off)
             self._next_turn = turn
             facts = _Turn(*(getattr(turn, name) for name in _Turn._fields))
             offer = _Offer(facts, weight, self._node.saved_before(turn), super()._step_rows())
@@ -282,7 +282,7 @@ class DistributedOptimizer(Optimizer):
     def _step_rows(self) -> float:
         return self._all_step_rows / dist.get_world_size()
 
-    def _await_turn(self) -> tuple[_core.Turn, float | None]:
+    def _await_turn(self, meanwhile: Callable[[], None] | None = None) -> tuple[_core.Turn, float | None]:
         return self._next_turn, self._next_weight
 
     def _take_planes(self, turn: _core.Turn) -> tuple[_core.Plane, _core.Plane]:

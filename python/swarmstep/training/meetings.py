@@ -61,6 +61,8 @@ class Meetings:
         self._name = self.gather(lambda: secrets.token_hex(8))[0]
         self._number = 0
         self._arrival: Any = None
+        self.must_end: Callable[[], bool] = lambda: False
+        """Whether a signal has told this rank to end, if its handler raises nothing."""
         self._known_error: BaseException | None = None
         self._held_at = time.monotonic()
         self._calls = _Calls(self._store, f"swarmstep/{self._name}/calls")
@@ -115,6 +117,11 @@ class Meetings:
             with suppress(RuntimeError):
                 _core.call_without_handlers(lambda: self._decide(error))
 
+    def heed_call_off(self) -> None:
+        """Raises if another rank has called off the next meeting. For a rank that is held up on its way there."""
+        if self._store.check([self._key(self._number)]):
+            self._come(lambda: None)
+
     def _come(self, attend: Callable[[], None]) -> None:
         number, decisions = self._number, []
 
@@ -161,6 +168,8 @@ class Meetings:
                     return
                 if is_over:
                     raise
+            if self.must_end():
+                raise SystemExit
             if (rank := self._calls.rank_ahead()) is None:
                 level_at = time.monotonic()
             elif time.monotonic() - level_at > DEADLOCK_S:

@@ -9,6 +9,10 @@ use std::ptr::{self, NonNull};
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicPtr};
 
+mod inherited;
+
+pub use self::inherited::{has_shed_values, shed_values};
+
 /// The chunks of a large model's state are larger. Coded chunks and the network's buffers are smaller: thousands come
 /// and go in a second, and every epoch needs their room again.
 const LEAST_RETURNED_BYTES: usize = 256 << 10;
@@ -32,19 +36,23 @@ pub(crate) fn be_thrifty() {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        take_spare(layout).map_or_else(|| unsafe { System.alloc(layout) }, NonNull::as_ptr)
+        take_spare(layout).map_or_else(|| inherited::note(unsafe { System.alloc(layout) }, layout), NonNull::as_ptr)
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let Some(spare) = take_spare(layout) else { return unsafe { System.alloc_zeroed(layout) } };
+        let Some(spare) = take_spare(layout) else {
+            return inherited::note(unsafe { System.alloc_zeroed(layout) }, layout);
+        };
         unsafe { spare.write_bytes(0, layout.size()) };
         spare.as_ptr()
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        unsafe { System.realloc(block, layout, new_size) }
+        inherited::forget(block, layout);
+        let new_layout = unsafe { Layout::from_size_align_unchecked(new_size, layout.align()) };
+        inherited::note(unsafe { System.realloc(block, layout, new_size) }, new_layout)
     }
 
     #[inline]
@@ -59,6 +67,7 @@ unsafe impl GlobalAlloc for Allocator {
                 return_pages(block, layout.size());
             }
         }
+        inherited::forget(block, layout);
         unsafe { System.dealloc(block, layout) }
     }
 }
