@@ -27,7 +27,7 @@ From 4bbcaec5. Each row's page has the method, and what failed.
 Two testers used the new commands for under half an hour each, and lost nothing saved. They found two silent wrong results, both mended: a stranger's `weight=` set the trusted peers' weights, and `amend --mix` confirmed a share for data that was to be added later.
 Honest strangers were starved of rows, and a new mixture was reported as a spike in the loss, with advice to roll back. Those are mended too. No tester has tried the mends.
 
-These are left, with no page or test: `export` counts skipped and undone epochs when it says how much further the run is, the spike's warning fired once on a rise of 5%, and `recover` suggests starting a volunteer who is revoked.
+These were [mended later](bugs/wrong-1880-five-wrong-words.md): `export` counts skipped and undone epochs when it says how much further the run is, the spike's warning fired once on a rise of 5%, and `recover` suggests starting a volunteer who is revoked.
 
 ## What to do next, in order
 

@@ -7,8 +7,6 @@
 `lab fuzz --add open,few-trusted --without several-groups,old-version,attackers` failed 4 of 200 seeds by promise 4. With attackers 6 of 200 did. The same four cases pass as closed runs.
 Of 225 other seeds with attackers 6 failed, all with fewer than four trusted machines that can be dialled. The fuzzer draws so few only on request.
 
-On real peers, a second machine on one stranger's invitation waits for the seat with no `waiting`, and is wrongly advised to run `recover`. That has no test.
-
 ## Cause
 
 Of 400 more seeds with few trusted peers, eight failed by promise 4:

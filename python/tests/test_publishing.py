@@ -52,6 +52,7 @@ def test_a_finished_run_is_evaluated_at_any_checkpoint_and_published_with_its_cr
     assert len(written[0]["generated_text"]) == 14
 
     assert "is not empty" in attempt("export", "--hf", out, folder).stderr
+    assert "`swarmstep shard` makes" in attempt("eval", folder, f"--held-out={materials}/other.txt").stderr
     assert "the run trains on the shards" in attempt("eval", folder, f"--held-out={materials}/shards").stderr
     assert "has written for this run" in attempt(*evaluate, out / "model.safetensors").stderr
     command("export", materials / "last.safetensors", folder)

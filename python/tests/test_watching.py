@@ -40,7 +40,7 @@ def test_tensorboard_gets_another_members_held_out_loss_the_warnings_and_each_ep
     assert curve("optimizer/learning_rate")[: len(seals)] == rates
     assert curve("optimizer/gradient_norm")[-1][1] == pytest.approx(5)
     assert curve("time/gathering_s")
-    assert b"the loss jumped" in events.Tensors("warnings/loss_spike/text_summary")[0].tensor_proto.string_val[0]
+    assert b"the loss has risen" in events.Tensors("warnings/loss_spike/text_summary")[0].tensor_proto.string_val[0]
 
 
 def test_a_trainer_with_held_out_shards_reports_a_falling_loss_and_refuses_the_runs_own(office, tmp_path):

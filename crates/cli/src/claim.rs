@@ -48,7 +48,15 @@ impl Command {
             }
             claimed => claimed?,
         };
-        match (has_vote_again, vouch(&self.dir)?) {
+        let is_vouched_for = match vouch(&self.dir) {
+            // So it is on Windows. The claim has done all that it can before the start.
+            Err(advice @ FolderError::NoMemoryForClaim(_)) => {
+                println!("{dir} is taken to be the only copy, but {advice}.");
+                return Ok(ExitCode::SUCCESS);
+            }
+            vouched => vouched?,
+        };
+        match (has_vote_again, is_vouched_for) {
             (true, _) => {
                 println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder.")
             }

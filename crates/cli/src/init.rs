@@ -223,6 +223,7 @@ Next:
        swarmstep join --dir {first_peer} --listen 0.0.0.0:{port}
      It is the first voter, so the run cannot begin without it. Claim one copy, once: a second, or a backup, can split
      the run in two. Until three machines have been online together, claim it again after each reboot.
+     On Windows, claim it again after each start, while it runs.
   2. Back up what is left of {dir}, and keep {key} off the machines that run peers.
   3. Invite each volunteer:
        swarmstep invite NAME --dir {dir}{peer_option}

@@ -1,11 +1,12 @@
 //! Warrants for `recover` and `revoke`: the voters who are there hand over through the log, so nothing saved is given up.
 
+use std::fmt;
 use std::path::Path;
 
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_node::visit::Visit;
 use swarmstep_organiser::office::{Office, Risk};
-use swarmstep_protocol::{NoWarrant, Warrant};
+use swarmstep_protocol::{NoWarrant, Voter, Warrant};
 
 use crate::Failure;
 use crate::orders::{Invited, names};
@@ -16,21 +17,17 @@ pub const MAX_IN_A_ROW: usize = 3;
 /// Why `recover` or `revoke` signs no warrant.
 #[derive(Debug, thiserror::Error)]
 pub enum Obstacle {
+    #[error("too few voters are online to know what has been saved. These are away, or have lost their votes: {0}")]
+    TooFew(Away),
     #[error(
-        "too few voters are online to know what has been saved. These are away, or have lost their votes: {0}. Start some \
-         of them"
+        "so many voters are away that, if they came back alone, they would train on without what is saved from now on: {0}"
     )]
-    TooFew(String),
-    #[error(
-        "so many voters are away that, if they came back alone, they would train on without what is saved from now on: {0}. \
-         Start some of them"
-    )]
-    ManyAway(String),
+    ManyAway(Away),
     #[error(
         "so few voters are online that, if one of them has been put back from a snapshot of its disk, the run could get a second \
-         history. These are away, or have lost their votes: {0}. Start some of them"
+         history. These are away, or have lost their votes: {0}"
     )]
-    NoneToSpare(String),
+    NoneToSpare(Away),
     #[error("the run has two histories, whose anchors or orders conflict. Name a peer of the one to keep with --peer")]
     TwoLogs,
     #[error("no peer in reach has the saved checkpoint, with all but the last few backed updates. Start one that has")]
@@ -50,6 +47,29 @@ pub enum Obstacle {
     Risk(Risk),
 }
 
+/// The voters who did not answer, and what to do about them.
+#[derive(Debug)]
+pub struct Away {
+    may_return: String,
+    revoked: String,
+}
+
+impl Away {
+    fn of(visit: &Visit, invited: &Invited, voters: Vec<Voter>) -> Self {
+        let (revoked, may_return): (Vec<_>, Vec<_>) = voters.into_iter().partition(|voter| visit.is_revoked(voter));
+        Self { may_return: names(visit, invited, &may_return), revoked: names(visit, invited, &revoked) }
+    }
+}
+
+impl fmt::Display for Away {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.may_return.is_empty() {
+            true => write!(f, "{}, who are revoked and cannot come back", self.revoked),
+            false => write!(f, "{}. Start some of them", self.may_return),
+        }
+    }
+}
+
 /// The request for the warrant that a visit suggests.
 pub fn draft(visit: &Visit, invited: &Invited, force: bool) -> Result<Request, Obstacle> {
     request(visit, invited, visit.warrant(force))
@@ -57,9 +77,9 @@ pub fn draft(visit: &Visit, invited: &Invited, force: bool) -> Result<Request, O
 
 fn request(visit: &Visit, invited: &Invited, warrant: Result<Warrant, NoWarrant>) -> Result<Request, Obstacle> {
     let warrant = warrant.map_err(|reason| match reason {
-        NoWarrant::TooFew(away) => Obstacle::TooFew(names(visit, invited, &away)),
-        NoWarrant::ManyAway(away) => Obstacle::ManyAway(names(visit, invited, &away)),
-        NoWarrant::NoneToSpare(away) => Obstacle::NoneToSpare(names(visit, invited, &away)),
+        NoWarrant::TooFew(away) => Obstacle::TooFew(Away::of(visit, invited, away)),
+        NoWarrant::ManyAway(away) => Obstacle::ManyAway(Away::of(visit, invited, away)),
+        NoWarrant::NoneToSpare(away) => Obstacle::NoneToSpare(Away::of(visit, invited, away)),
         NoWarrant::TwoLogs => Obstacle::TwoLogs,
         NoWarrant::NoState => Obstacle::NoState,
     })?;

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use swarmstep_protocol::{
     Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Course, Delivery, Draft,
-    Epoch, Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal,
-    Repeat, RunEnd, Seal, SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Warrant, Wish,
+    Epoch, Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Passes, Payload, PeerKey, Quorum, Rank,
+    Refusal, Repeat, RunEnd, Seal, SealName, StateCopy, Tier, Unanchored, VisitError, Visitor, Voter, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -199,6 +199,11 @@ impl Visit {
     /// Whose peer one is that has answered.
     pub fn name_of(&self, peer: &PeerKey) -> Option<Name> {
         self.admission.volunteer_of(peer).map(|volunteer| volunteer.name)
+    }
+
+    /// Whether the swarm, or a call of [`exclude`](Self::exclude), has shown that a voter's invitation is revoked.
+    pub fn is_revoked(&self, voter: &Voter) -> bool {
+        self.admission.knows_revoked(voter.invitation)
     }
 
     /// Fetches a state, with or without the optimizer's slots.

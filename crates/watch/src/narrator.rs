@@ -127,10 +127,9 @@ impl Narrator {
     }
 
     fn backing(&mut self, status: &Status) -> Option<String> {
-        self.told_unbacked |= status
-            .warnings
-            .iter()
-            .any(|warning| matches!(warning, Warning::NotBacked { .. } | Warning::LacksBacked { .. }));
+        self.told_unbacked |= status.warnings.iter().any(|warning| {
+            matches!(warning, Warning::NotBacked { .. } | Warning::LacksBacked { .. } | Warning::NoSeat)
+        });
         (status.backed_epoch.is_some() && std::mem::take(&mut self.told_unbacked))
             .then(|| "A quorum backs this peer's epochs now.".into())
     }

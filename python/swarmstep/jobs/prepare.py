@@ -244,6 +244,8 @@ def check_tensors(job_text: str, run_text: str) -> None:
 
 
 def read_index(folder: Path) -> Index:
+    if folder.is_file():
+        raise JobError(f"{folder} is a file: name the folder that `swarmstep shard` makes of it")
     try:
         return Index(**_json(folder / INDEX_FILE))
     except (TypeError, ValueError) as error:

@@ -187,8 +187,9 @@ impl Source {
             _ if !has_answer => println!(
                 "The run had reached epoch {run_epoch}. No peer has answered: start one to export anything later."
             ),
-            ahead if self.wish() == Wish::Saved => println!(
-                "The run is at epoch {run_epoch}, which is {ahead} further: --newest takes that. A checkpoint is made \
+            // The difference is no count of updates, since skips and rollbacks pass over epochs.
+            _ if self.wish() == Wish::Saved => println!(
+                "The run is at epoch {run_epoch}: --newest takes that. A checkpoint is made \
                  every {} epochs, and is saved only if three peers and a quorum of the voters are online.",
                 seal.next_charter(charter).checkpoint_every
             ),

@@ -30,6 +30,14 @@ pub(super) fn describe(
 ) -> io::Result<()> {
     writeln!(out, "\nOn a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:")?;
     estimate(out, charter, volunteers)?;
+    let own = volunteers.estimate(charter);
+    if let Some(budget) = volunteers.monthly_bytes.filter(|&it| volunteers.monthly(&own, own.mean_bytes()) > it) {
+        writeln!(
+            out,
+            "THIS RUN IS OVER `monthly_gb`, which allows {} a month. See below for what fits.",
+            size(budget)
+        )?;
+    }
     writeln!(out, "Tell your volunteers. They can set caps with --max-upload and --max-monthly.")?;
     worth(out, charter, volunteers)?;
     let [one, four, many] = [1, 4, USUAL_OWNERS].map(|owners| memory_bytes(charter, owners));
@@ -109,6 +117,7 @@ fn worth(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io
     }
     match ways.iter().all(|way| way.is_affordable(volunteers)) {
         true => Ok(()),
+        false if volunteers.monthly_bytes.is_none() => writeln!(out, "  (*) wears the holders' disks"),
         false => writeln!(out, "  (*) needs more traffic than volunteers can give, or wears their disks"),
     }
 }
@@ -301,6 +310,8 @@ mod tests {
         };
         let capped = with(Some(1000), 1500.0, 12);
         assert!(capped.contains("`local_steps = 32` and `target_samples = 1048576`"), "{capped}");
+        assert!(capped.contains("THIS RUN IS OVER") && !with(Some(1000), 10.0, 12).contains("IS OVER"), "{capped}");
+        assert!(!with(None, 1500.0, 12).contains("volunteers can give"));
         assert!(!capped.contains("needs target_samples") && !capped.contains("still over"), "{capped}");
         assert!(with(Some(250), 1500.0, 12).contains("`local_steps = 64`"));
         assert!(with(Some(100), 1500.0, 12).contains("still over"));

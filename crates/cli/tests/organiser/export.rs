@@ -148,7 +148,7 @@ fn a_checkpoint_that_a_swarm_of_two_has_left_behind_is_exported_with_word_of_whe
     let epoch = trainer.until(|seal| seal.roster.0.len() == 2 && seal.closed >= steps + 8);
     let said = run.succeed("export model.safetensors --dir first");
     assert!(run.exported_steps() < steps + 8);
-    assert!(said.contains(&format!("The run is at epoch {epoch}, which is ")) && said.contains("--newest"), "{said}");
+    assert!(said.contains(&format!("The run is at epoch {epoch}: --newest takes that")), "{said}");
 }
 
 #[test]

@@ -144,3 +144,11 @@ fn an_audit_prints_no_control_character_of_the_runs_name() {
     trainer.until(|seal| seal.closed == 2);
     assert!(run.succeed("audit first").contains("run a [2Jb"));
 }
+
+/// The folder may be carried to a Windows machine, which keeps no claim until the start.
+#[test]
+fn init_advises_a_claim_after_the_start_for_windows() {
+    let said = Run::describe(RECIPE).succeed("init run.toml --dir office");
+    let (_, after_start) = said.split_once("swarmstep join").unwrap();
+    assert!(after_start.contains("On Windows, claim it again after each start, while it runs"), "{said}");
+}

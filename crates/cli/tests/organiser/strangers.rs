@@ -188,3 +188,18 @@ fn a_stranger_is_named_in_no_invitation_and_its_word_confirms_no_revocation() {
     );
     run.attempt(&format!("revoke ben --dir office --peer {}", ada.place)).assert_refused("MAY BE IN FORCE");
 }
+
+#[test]
+fn a_strangers_second_machine_is_told_that_it_has_no_seat_and_not_to_recover() {
+    let (run, first) = open_run();
+    let _ada = join_trusted(&run, "ada");
+    run.succeed("invite ben --trusted --dir office --out ben.txt");
+    let training = Training::start(&run, "ben", "ben.txt");
+    let _one = run.join("cleo", &first, "");
+    training.until(|seal| seal.roster.0.len() == 4);
+    let _other = run.start("other", "cleo.txt");
+    training.go_on();
+    let warns = |text: &String| text.contains("seats only one machine") || text.contains("swarmstep recover");
+    let text = eventually("a warning", || Some(run.succeed("status --dir other")).filter(warns));
+    assert!(!text.contains("swarmstep recover"), "{text}");
+}

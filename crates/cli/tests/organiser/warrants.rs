@@ -246,3 +246,14 @@ fn no_warrant_is_signed_for_a_voter_who_has_left_during_the_prompt() {
     outcome.assert_refused("the swarm has changed");
     assert!(has_signed_nothing(&run));
 }
+
+#[test]
+fn recover_does_not_advise_starting_a_voter_who_is_revoked() {
+    let (run, helpers, trainer, _) = friends();
+    helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
+    drop((helpers, trainer));
+    let ada = run.start("ada", "");
+    name_in_office(&run, &ada);
+    run.attempt("revoke cleo --dir office");
+    run.attempt(RECOVER).assert_refused("their votes: ben, trainer. Start");
+}

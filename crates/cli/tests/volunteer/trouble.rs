@@ -89,7 +89,7 @@ fn the_page_and_the_metrics_show_another_members_held_out_loss_a_spike_and_who_i
         let (_, rest) = page["notices"].as_str().unwrap().split_once(words).unwrap();
         rest.split([',', '.']).next().unwrap().parse().unwrap()
     };
-    assert!((1..after("The loss jumped at epoch ")).contains(&after("--to ")), "{page}");
+    assert!((1..after(" to epoch ")).contains(&after("--to ")), "{page}");
     eventually("the warning to name the last sound checkpoint that `rollback --to` takes", || {
         let (status, files) = (cy.status(), state_files(&swarm.folder("ada")).unwrap());
         let anchor = read_votes(&swarm.folder("ada")).ok()?.0?.newest()?.body.clone();
@@ -115,7 +115,7 @@ fn the_page_and_the_metrics_show_another_members_held_out_loss_a_spike_and_who_i
     factors[0].store(1, Relaxed);
     factors[1].store(40, Relaxed);
     let left_out = format!("The samples of {EVALUATOR} were left out");
-    browser.page_when("who is left out", |page| has(page, "notices", &left_out) && !has(page, "notices", "jumped"));
+    browser.page_when("who is left out", |page| has(page, "notices", &left_out) && !has(page, "notices", "has risen"));
     assert_eq!(metric("warning", "member_left_out"), Some(1.0));
 
     evaluator.leave();

@@ -330,10 +330,14 @@ pub enum Warning {
         /// How many it went on from.
         kept: u64,
     },
-    /// The loss has jumped, and has not come down again.
+    /// It has long followed a round that has enough voters, and does not list it.
+    NoSeat,
+    /// The loss has risen, and has not come down again.
     LossSpike {
         /// The first with a high loss.
         epoch: u64,
+        /// By how much that exceeds the usual loss, from which it may have crept up for a long time.
+        percent: u32,
         /// The last epoch whose state is known to have had the usual loss.
         sound: u64,
         /// The newest saved checkpoint up to that, if this peer has one on its disk.
@@ -383,9 +387,10 @@ impl fmt::Display for Warning {
                  that goes on, that machine or its training loop is faulty",
                 if others == 0 { String::new() } else { format!(" and {others} more") },
             ),
-            Self::LossSpike { epoch, sound, checkpoint } => write!(
+            Self::LossSpike { epoch, percent, sound, checkpoint } => write!(
                 f,
-                "the loss jumped at epoch {epoch}, and has stayed high: if it does not recover, the organiser can go back {}, \
+                "the loss has risen by {percent}% from epoch {sound} to epoch {epoch}, and has stayed high: if it does not \
+                 recover, the organiser can go back {}, \
                  and should pause the run while deciding, since old checkpoints are thinned out as it goes on",
                 match checkpoint {
                     Some(checkpoint) => format!("to the checkpoint before that, with swarmstep rollback --to {checkpoint}"),
@@ -442,6 +447,11 @@ impl fmt::Display for Warning {
                 "this peer's epochs are not being saved and may be lost, as the voters wait for a peer that has the \
                  backed epoch {epoch}, which this branch lacks: start the peers that were online last. If they are gone \
                  for good, the organiser can run swarmstep recover --force, which gives up the epochs that only they had"
+            ),
+            Self::NoSeat => f.write_str(
+                "this peer has no seat in the roster, so its work does not count and its epochs are not backed: it gets one \
+                 when an epoch closes. But in an open run, an invitation without a vote seats only one machine: stop the \
+                 other, or ask for a second invitation",
             ),
             Self::NotBacked { present, needed, voters } => write!(
                 f,

@@ -20,7 +20,7 @@ pub(super) fn find(losses: impl Iterator<Item = (u64, f64)>, saved: impl Iterato
     let (mut level, mut margin) = (f64::INFINITY, 0.0);
     for (epoch, loss) in losses {
         if loss > level + margin {
-            high.push(epoch);
+            high.push((epoch, (100.0 * (loss - level) / level.abs()) as u32));
             continue;
         }
         high.clear();
@@ -36,7 +36,7 @@ pub(super) fn find(losses: impl Iterator<Item = (u64, f64)>, saved: impl Iterato
     }
     let sound = last_calm.saturating_sub(LAG_EPOCHS);
     let checkpoint = saved.filter(|&epoch| epoch <= sound).max();
-    (high.len() >= HIGH_EPOCHS).then(|| Warning::LossSpike { epoch: high[0], sound, checkpoint })
+    (high.len() >= HIGH_EPOCHS).then(|| Warning::LossSpike { epoch: high[0].0, percent: high[0].1, sound, checkpoint })
 }
 
 fn noise(losses: [f64; USUAL_EPOCHS]) -> f64 {
@@ -61,12 +61,12 @@ mod tests {
     fn a_jump_is_told_with_the_checkpoint_before_it_for_as_long_as_the_loss_stays_up() {
         let jump = |epoch| if (102..300).contains(&epoch) { 3.0 } else { 0.0 };
         // The state of epoch 100 may be the one that gave epoch 102 its loss.
-        let spike = Warning::LossSpike { epoch: 102, sound: 99, checkpoint: Some(90) };
+        let spike = Warning::LossSpike { epoch: 102, percent: 75, sound: 99, checkpoint: Some(90) };
         for epochs in 1..400 {
             assert_eq!(warning(epochs, jump), (104..300).contains(&epochs).then_some(spike), "{epochs}");
         }
         let early = warning(60, |epoch| if epoch >= 40 { 9.0 } else { 0.0 });
-        assert_eq!(early, Some(Warning::LossSpike { epoch: 40, sound: 37, checkpoint: None }));
+        assert_eq!(early, Some(Warning::LossSpike { epoch: 40, percent: 200, sound: 37, checkpoint: None }));
     }
 
     #[test]
@@ -78,6 +78,18 @@ mod tests {
             };
             assert!(named >= 190 && rise(named) < 0.4, "{named}, at {each_epoch} an epoch");
         }
+    }
+
+    #[test]
+    fn a_small_step_after_a_long_creep_is_told_as_the_whole_rise_and_not_as_a_jump() {
+        let told = |creep: f64| {
+            let loss =
+                |epoch: u64| 2.0 + creep * epoch.saturating_sub(100) as f64 + if epoch < 180 { 0.0 } else { 0.1 };
+            find((1..185).map(|epoch| (epoch, loss(epoch))), [].into_iter()).map(|warning| warning.to_string())
+        };
+        assert_eq!(told(0.0), None);
+        let told = told(0.0021).unwrap();
+        assert!(told.starts_with("the loss has risen by 13% from epoch 121 to epoch 180"), "{told}");
     }
 
     #[test]

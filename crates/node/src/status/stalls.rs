@@ -25,6 +25,8 @@ pub(super) struct Look {
     pub closed: u64,
     pub saved_closed: u64,
     pub backed: bool,
+    /// Whether it is in touch with a round that does not list it.
+    pub is_guest: bool,
     /// How many voters are in its round, how many make a quorum, and how many there are.
     pub present: u32,
     pub needed: u32,
@@ -42,11 +44,12 @@ pub(super) struct Stalls {
     closed: Option<(u64, Time)>,
     saved: Option<((u64, bool), Time)>,
     unbacked_since: Option<Time>,
+    unforecast_since: Option<Time>,
 }
 
 impl Stalls {
     pub(super) fn new(checkpoint_every: u64) -> Self {
-        Self { checkpoint_every, closed: None, saved: None, unbacked_since: None }
+        Self { checkpoint_every, closed: None, saved: None, unbacked_since: None, unforecast_since: None }
     }
 
     /// Takes what amendments have changed. A run that is halted stands still on purpose.
@@ -57,6 +60,9 @@ impl Stalls {
 
     pub(super) fn standstill(&mut self, look: Look) -> Option<Warning> {
         let still = unchanged_for(&mut self.closed, look.closed, look.now);
+        // One late batch ends the forecast for a moment, however long the epoch has been going well.
+        self.unforecast_since = (!look.is_forecast).then(|| self.unforecast_since.unwrap_or(look.now));
+        let still = self.unforecast_since.map_or(still, |since| still.min(look.now - since));
         let patience = if look.is_forecast { GRACE.max(LONG_EPOCH * look.longest_epoch?) } else { GRACE };
         (still >= patience).then_some(Warning::Standstill { lacks_trainers: !look.is_forecast })
     }
@@ -71,10 +77,14 @@ impl Stalls {
         unbacked.or(is_unsaved.then_some(Warning::NotSaved { epochs, lacks_voters }))
     }
 
-    fn unbacked(&mut self, Look { now, backed, present, needed, voters, awaits_backed, .. }: Look) -> Option<Warning> {
+    fn unbacked(
+        &mut self,
+        Look { now, backed, is_guest, present, needed, voters, awaits_backed, .. }: Look,
+    ) -> Option<Warning> {
         self.unbacked_since = (!backed).then(|| self.unbacked_since.unwrap_or(now));
         (now - self.unbacked_since? >= UNBACKED_GRACE).then_some(match awaits_backed {
             Some(epoch) if present >= needed => Warning::LacksBacked { epoch },
+            None if is_guest && present >= needed => Warning::NoSeat,
             _ => Warning::NotBacked { present, needed, voters },
         })
     }
@@ -100,6 +110,7 @@ mod tests {
                 closed: second,
                 saved_closed: second.saturating_sub(2) / 10 * 10,
                 backed: true,
+                is_guest: false,
                 present: 3,
                 needed: 3,
                 voters: 3,
@@ -130,6 +141,20 @@ mod tests {
             let found = first(Stalls::standstill, |look| Look { closed: look.closed.min(100), is_forecast, ..look });
             assert_eq!(found, Some((160, Warning::Standstill { lacks_trainers: !is_forecast })));
         }
+    }
+
+    #[test]
+    fn a_late_batch_in_a_long_epoch_is_no_standstill_and_a_trainer_that_has_gone_is() {
+        let lapse = |seconds: std::ops::Range<u64>| {
+            let is_forecast = move |look: Look| !seconds.contains(&look.closed);
+            first(Stalls::standstill, |look| Look {
+                closed: 0,
+                is_forecast: is_forecast(look),
+                longest_epoch: None,
+                ..look
+            })
+        };
+        assert_eq!([lapse(70..80), lapse(70..200)], [None, Some((130, Warning::Standstill { lacks_trainers: true }))]);
     }
 
     #[test]

@@ -216,7 +216,8 @@ impl fmt::Display for Wait {
                 "waiting for a quorum of the other voters, as this folder has been copied or restored and may be out of \
                  date: start the peers that were online last. If no other copy of it has run since or ever will, as \
                  after a move, stop this peer and run swarmstep claim --dir with its folder. Never claim a backup, or a \
-                 copy that was left behind: if the voters are gone for good, {RECOVER}"
+                 copy that was left behind: if the voters are gone for good, {RECOVER}. If this is the first peer, and \
+                 it waits though all are online, that takes --force"
             ),
             Self::Claim { is_own: true, .. } => f.write_str(
                 "waiting for a claim, as this machine has restarted while the run has fewer than three voters: if its \
@@ -230,7 +231,8 @@ impl fmt::Display for Wait {
             Self::Steward { .. } => write!(
                 f,
                 "waiting for the run's first peer, as it alone knows what was saved while few were online: ask the \
-                 organiser to start it, or check this machine's connection. If its folder is lost, {RECOVER} --force"
+                 organiser to start it, or check this machine's connection. If its folder is lost or was \
+                 restored from a backup, {RECOVER} --force"
             ),
             Self::Quorum { present, needed, voters, .. } => write!(
                 f,

@@ -438,6 +438,7 @@ impl Watcher {
             saved_closed: peer.assurance.saved.map_or(0, |saved| saved.rank.closed),
             // A peer that is catching up, or cannot announce its epoch, is not backed whatever the voters do.
             backed: peer.assurance.has_quorum || peer.doing.contains(&Activity::CatchingUp) || peer.cannot_mark,
+            is_guest: !round.seated && peer.is_in_touch,
             // A roster lists those who have left until the next epoch closes.
             present: round.voters.min(round.heads),
             needed: voters.quorum() as u32,
