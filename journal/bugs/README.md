@@ -239,6 +239,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 1043](wrong-1043-data-sets-misread.md) | `shard` took in test splits, cards and Git LFS pointers | fixed |
 | [WRONG 1044](wrong-1044-scratch-rates-for-trained-weights.md) | `init` advised rates that spoil trained weights | fixed |
 | [WRONG 1045](wrong-1045-held-out-tokenizer.md) | `--held-out` compared tokenizers by their names | fixed |
+| [WRONG 1880](wrong-1880-five-wrong-words.md) | five messages said something untrue, or gave bad advice | fixed |
+| [WRONG 1881](wrong-1881-late-batch-called-a-standstill.md) | one late batch was called a standstill | fixed |
 | [WRONG 910](wrong-910-visits-count-as-machines.md) | `volunteers` took each command's visit for a machine | fixed |
 | [WRONG 1060](wrong-1060-rows-repeat-after-restarts.md) | trainers that restarted used rows again, and left others out | fixed |
 | [WRONG 1061](wrong-1061-credit-has-a-hole.md) | a reboot of the first peer left a hole in `credit` for good | fixed |
@@ -288,7 +290,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 3](hang-03-hung-mark.md) | one trainer's hung disk stopped a small swarm | fixed |
 | [HANG 4](hang-04-voters-leave-in-a-long-epoch.md) | voters who left during a long epoch were not replaced | **narrowed** |
 | [HANG 5](hang-05-quick-peer-only-skips.md) | one quick peer that only skipped stopped everybody | fixed |
-| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | **narrowed** |
+| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | fixed |
 | [HANG 7](hang-07-forked-peer-holds-up-the-quorum.md) | a forked peer's hails kept the true quorum from starting | fixed |
 | [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **narrowed** |
 | [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
@@ -410,7 +412,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **narrowed** |
 | [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
 | [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |
-| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | **narrowed** |
+| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | fixed |
 | [LATE 30](late-30-minute-begins-anew-after-an-order.md) | after an order, a swarm at rest could wait again for those who are away | fixed |
 | [LATE 31](late-31-wrong-wait-beside-a-sleeper.md) | beside a sleeper, a voter whose own minute was over named the wrong wait | fixed |
 | [LATE 32](late-32-invitations-address-seldom-tried.md) | a peer that had restarted behind a cut seldom tried its invitation's address | fixed |
@@ -434,7 +436,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 100](late-100-rows-miss-their-pass.md) | rows that were drawn or undone never come back in their pass | fixed |
 | [LATE 101](late-101-averaged-weights-drop-batches.md) | a swap of weights that is undone exactly drops sound batches | fixed |
 | [LATE 102](late-102-first-epochs-over-the-target.md) | the first epochs can be half over the target | fixed |
-| [LATE 103](late-103-upgrade-step-for-buffers.md) | the changelog's step averages only buffers with BatchNorm's names | **narrowed** |
+| [LATE 103](late-103-upgrade-step-for-buffers.md) | the changelog's step averages only buffers with BatchNorm's names | fixed |
 | [LATE 104](late-104-byte-order-mark-in-peers.md) | a byte order mark in `peers` stops the commands | fixed |
 | [LATE 105](late-105-ended-run-cannot-be-closed.md) | after a plain end, `amend --close` is refused | fixed |
 | [LATE 106](late-106-evaluation-holds-everything-up.md) | an evaluation held `pause` up, and kept samples from counting | fixed |
@@ -448,16 +450,16 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 221](late-221-second-sigterm-kills-the-peer.md) | a forwarded SIGTERM killed the peer as it left | fixed |
 | [LATE 304](late-304-abort-drops-work-ahead.md) | beside a large state, an aborted round drops the gradients for the next epoch | fixed |
 | [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | fixed |
-| [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | **open** |
+| [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | fixed |
 | [LATE 671](late-671-batches-beyond-the-target.md) | a trainer that had done the whole epoch was handed more batches, which were dropped | fixed |
 | [LATE 780](late-780-survivor-of-two-waits.md) | when the only decider of two peers goes, the other waits for twenty seconds | **open** |
-| [LATE 573](late-573-first-burst.md) | a first burst is taken for the uplink's speed, so nobody punches holes | **narrowed** |
+| [LATE 573](late-573-first-burst.md) | a first burst is taken for the uplink's speed, so nobody punches holes | fixed |
 | [LATE 700](late-700-any-single-number-is-a-count.md) | a factor of one element was taken for a count | fixed |
 | [LATE 701](late-701-compiled-selection-fails.md) | a compiled loss with selected weights failed to compile | fixed |
 | [LATE 702](late-702-slow-rank-taken-for-a-deadlock.md) | a slow rank that had sent more than another was taken for a deadlock | fixed |
 | [LATE 703](late-703-factor-equals-the-ranks.md) | a loss was refused if a factor in it equalled the number of ranks | fixed |
 | [LATE 706](late-706-look-taken-for-clipping.md) | a look at one layer's gradient was taken for clipping | fixed |
-| [HANG 880](hang-880-rank-ends-in-a-pause.md) | a paused job hangs after SIGTERM to rank 1 | **open** |
+| [HANG 880](hang-880-rank-ends-in-a-pause.md) | a paused job hangs after SIGTERM to rank 1 | fixed |
 | [LATE 1144](late-1144-full-disk-costs-a-busy-server.md) | a peer with a full disk costs a busy server more where messages overtake chunks | **open** |
 | [LATE 1500](late-1500-newcomers-beside-short-rounds.md) | a newcomer is late where rounds keep the uplinks busy | fixed |
 | [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | fixed |
@@ -469,7 +471,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 1900](hang-1900-steward-from-a-backup.md) | a small run stops if its first peer comes back from a backup | **open** |
 | [LATE 1901](late-1901-a-short-pass-repeats-rows.md) | a short pass repeats a little more than the guide says | **open** |
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
-| [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | **open** |
+| [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | fixed |
 | [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |
 
 ## The checks themselves

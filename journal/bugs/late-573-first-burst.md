@@ -1,6 +1,6 @@
 # LATE 573: a first burst is taken for the uplink's speed, so nobody punches holes
 
-**Narrowed.** The estimate now falls. The case that showed the bug has not been played since.
+**Fixed.**
 
 ## How it showed
 
@@ -17,8 +17,7 @@ An estimate that rests on under 512 kB is replaced if the next 512 kB take three
 
 ## Tests
 
-`a_first_burst_is_believed_only_until_more_bytes_have_been_timed`, in `transfer/tests.rs`. As for the real case: **No test reproduces it.**
+`a_first_burst_is_believed_only_until_more_bytes_have_been_timed`, in `transfer/tests.rs`.
 
-## What is left
-
-Run `python -m outside --case punched-storm --seed 10407`.
+The real case, `python -m outside --case punched-storm`, was played again at 6e012453 with seeds 10407 to 10410, under a load of 90 to 140 on 32 cores. All held, and 538 to 637 MB went through holes, where the case demands 5.
+Under Muon, with seed 10407, it was 99 MB. No play was left out.
