@@ -59,7 +59,7 @@ writes 0.25 GB an epoch (worked out). We left the two updates in memory, since e
 **The allocator** was our first suspect, as a Python process has glibc's many arenas. With `--layers 8`, one run each, peers
 took 2.03 to 2.09 GB as they were, 1.95 to 2.06 with one arena, 2.03 to 2.07 with `malloc_trim` every 3 s, and 2.00 to 2.06
 with each chunk mapped by itself. Top-ups blur those peaks. But at them glibc held 0.2 to 0.4 GB free in the first three,
-and 0.04 in the last. So a large model's peer [gives freed chunks' pages back](../crates/node/src/allocator.rs), which
+and 0.04 in the last. So a large model's peer [gives freed chunks' pages back](../crates/node/src/allocator/mod.rs), which
 leaves the trainer's allocator alone. We have no full-size run of `rot2-4` without it.
 
 ## Measured
