@@ -855,6 +855,16 @@ No older fault test's seed, time or limit was changed. *Refused* means that the 
 The three refusals were then mended as the reviewer proposed, and not read again. `garble`'s open run has a bound on its longest epoch, and the smoke test retries only on Windows, with a deadline.
 CI plays seeds 0 to 149 with few trusted peers. That was the first range tried, and none of it fails, so the six seeds that did are still untraced. The two looser tests of batch sizes are as they were.
 
+Another model, which wrote none of them, has since read those mends (8c1ff4c9 and 4ee300c4) and the two tests.
+
+| test | verdict |
+| --- | --- |
+| `garble` in an open run | **Accepted.** Its longest epoch must be at most twice the honest median, which is the exact opposite of what counts as harm in the closed run. The bound on the rate stays. Read, not run |
+| `.ci/smoke.py` | **Accepted.** Outside Windows a failed first claim fails the test, as at 4bbcaec5. On Windows, where it could not pass before, the retries end after 300 s or with the peer. Read, not run |
+| Seeds 0 to 149 with few trusted peers | Stricter than playing none, but **half of what was asked:** no failing seed is listed, and the range is a lucky one. At 6e012453, five of the next 300 fail: 159, 294, 390 and 437 by promise 4, and 378 with a trusted peer unbacked at the end. All five pass without `few-trusted`. They replay with `lab fuzz --seeds N --add open,few-trusted --without several-groups,old-version`. The test's own message leaves those options out |
+| `test_machine.py` | Was looser, and is **mended:** the batch must be exactly 16 again |
+| `test_train.py` | Its upper bound had never gone, as four times the room must give exactly four times the batch. The refusal of one row had no test left. **Mended:** `test_small_cards.py` demands it of the whole command |
+
 ## With the last storms
 
 | test | change | as strict? |
