@@ -17,6 +17,28 @@ At 4bbcaec5 the guides had 62,800 words and the README 2,800, by `wc -w`. Most o
 
 The guides now have 37,900 words, with those for new features, and the README 1,300. The promises' own words were not changed.
 
+## A second pass
+
+From 77ced1c7, the guides went from 37,900 words to about 34,000, so **the aim of 31,000 was missed.** About 3,000 of those "words" are the bars of tables.
+What is left is mostly reference that stands in one place: keys, options, errors, the promises with their tests, and the protocol's rules.
+
+| what | where it is now |
+| --- | --- |
+| The record's rarer events, the checker's excuses and margins, the fuzzer's shares, and the keys of a report's `hosts` | Beside their types, where they already were too |
+| The runs behind the arithmetic's and the network's costs, small cards, local steps and harder churn | Those pages of this journal |
+| The first peer's claims, `go_on_alone`, the DHT's switch, and loading an export, which stood on up to seven pages | Mostly on one page each |
+| The index's table | A list |
+
+The same pass held the guides to `--help`, the code's constants, `init`'s choices at eight sizes, and each documented script's options. It found no option or script that is gone. These were false:
+
+- that `pause` and `--hours` do not reach a job's script, and in `--help` that a paused peer keeps up with the run;
+- that `train` asks once;
+- that a moving average outside a norm layer is averaged without being listed;
+- that `init` always keeps within `monthly_gb`, and that an open run needs a fifth trusted, where it also says an eighth;
+- that docs/limits.md lists the open bugs, and a newcomer's time for old handovers.
+
+The changelog lacked five breaks in the Python package: `WeightError`, the extra `accelerate`, the moved modules, training mode, and unlisted buffers.
+
 ## What we did not do
 
 The changelog still names releases before 0.2.0 by commit, since they had no numbers. Three limits of such releases name them too.

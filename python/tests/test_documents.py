@@ -73,6 +73,17 @@ def test_every_path_that_a_guide_names_exists():
     assert missing == []
 
 
+def test_every_script_that_a_guides_commands_run_exists():
+    commands = r"python3? -m ((?:bench|examples|outside)[\w.]*\w)|(?<![\w/.])((?:bench|scenarios|\.ci)/[a-z][\w./-]*\w)"
+    missing = [
+        f"{document}: {module or path}"
+        for document in [ROOT / "README.md", ROOT / "CONTRIBUTING.md", *ROOT.glob("docs/*.md")]
+        for module, path in re.findall(commands, document.read_text(encoding="utf-8"))
+        if not any((ROOT / f"{path or module.replace('.', '/')}{end}").exists() for end in ("", ".py"))
+    ]
+    assert missing == []
+
+
 def test_each_index_lists_every_page_of_its_folder():
     for index in [ROOT / "docs/README.md", ROOT / "journal/README.md", ROOT / "journal/bugs/README.md"]:
         assert set(index.parent.glob("*.md")) - {file for _, file, _ in links(index)} == {index}
