@@ -879,3 +879,6 @@ Another model, which wrote none of them, has since read those mends (8c1ff4c9 an
 | --- | --- | --- |
 | `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | |
 | Two expected failures of LATE 19 | They pass, with the same programs and conditions | |
+| Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | |
+| The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | |
+| `churn_is_high_after_three_dropouts…` | The count now begins again with each epoch, where it did with each leader. The test's last line follows that, and a new test has the change of leader | |

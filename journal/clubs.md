@@ -29,6 +29,18 @@ or some 70 with `go_on_alone`, and most of those were not traced.
 
 The four days of the toy model that the pin was first tried on, three seeds, for five and twelve friends: 99% and 99% with the first peer on, 66% and 18 to 47% with nightly reboots, and 99.8% and 99.7% with `go_on_alone` too.
 
+## Why the checker failed them
+
+We traced the 13 violations of eight days of five friends with no first peer. With a first peer those days had none. All were of peers that were catching up, or that waited for one who was. Two causes were the system's, and both made a peer fetch 1.6 GB for the sake of a few updates of 19 MB.
+
+| cause | fix | its own gain |
+| --- | --- | --- |
+| A peer that had missed some epochs asked for their seals one by one. When its donor was too busy for one, it forgot that donor, and asked only last night's roster, whose lives had all ended. After 8 s it downloaded the state | It goes on asking that donor too (`peer/missed_seals.rs`) | Six epochs behind a cable line: 700 s to 33 |
+| Its copy of the saved checkpoint went first on the link, and starved the replay that was about to pass that very state | It orders none of a copy while it replays through it, and stores the state as it passes (`storage/repair.rs`) | Eighteen behind: stuck at the seventh after 190 s, now done within 160 |
+
+The rest is the donors' uplinks: sixteen updates take two minutes from DSL, and a state eleven. Promise 4 excepts that, but the checker knew only the fetcher's downlink. It now allows a swarm at rest the time of one state.
+`a_friend_who_left_early_replays_the_evening_and_downloads_no_state` is the test.
+
 ## What the pin costs
 
 - **A reboot costs a third to a half of the hours,** and one stay in nine to one in four has no training at all. None of those mornings needed `recover`, since the awaited friends came later.
@@ -60,7 +72,7 @@ In the first month of twelve, three friends left within 28 s, and the list stuck
 | five friends | 1 → 5 | 5 → 5 | 2 → 5 |
 | twelve | 3 → **3** | 3 → 5 | 4 → 5 |
 
-That is `friends_who_switch_off_soon_after_one_another…` on seeds 1 to 5. The two builds also differ in other work of that hour. It costs such a round its uploads. The two evenings that still fail were not traced.
+That is `friends_who_switch_off_soon_after_one_another…` on seeds 1 to 5. The two builds also differ in other work of that hour. It costs such a round its uploads. The two evenings that still failed were not traced. Played again after 6e012453, all five end pinned.
 
 **A long download is a wait.** A peer that fetched a state named none for up to 460 s, or still named the quorum that had come meanwhile. After 20 s it now says whom the state comes from, and the longest silence in five months' records was 31 s.
 The checker takes that word for no excuse. The warning that nothing is saved names the voters who are away.

@@ -286,7 +286,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | | what happened | now |
 | --- | --- | --- |
 | [HANG 1](hang-01-skipped-batches.md) | a loop that skipped one batch in twenty never closed an epoch | fixed |
-| [HANG 2](hang-02-owner-never-sums.md) | one owner whose disk stalled stopped the whole swarm | **narrowed** |
+| [HANG 2](hang-02-owner-never-sums.md) | one owner whose disk stalled stopped the whole swarm | fixed |
 | [HANG 3](hang-03-hung-mark.md) | one trainer's hung disk stopped a small swarm | fixed |
 | [HANG 4](hang-04-voters-leave-in-a-long-epoch.md) | voters who left during a long epoch were not replaced | **narrowed** |
 | [HANG 5](hang-05-quick-peer-only-skips.md) | one quick peer that only skipped stopped everybody | fixed |
@@ -401,10 +401,10 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |
 | [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **narrowed** |
 | [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | **narrowed** |
-| [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | **narrowed** |
+| [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | fixed |
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | fixed |
-| [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
+| [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | fixed |
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
 | [LATE 13](late-13-swamped-downlinks.md) | a swarm on thin links kept falling apart | **narrowed** |
 | [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **narrowed** |
@@ -427,7 +427,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 48](late-48-failed-mark-not-tried-again.md) | a peer that fell behind on a full disk could stay behind once it had room | **narrowed** |
 | [LATE 49](late-49-silent-wait-after-a-seat.md) | a peer that had a seat in an anchored round could wait a minute without saying why | fixed |
 | [LATE 50](late-50-guests-wait-out-the-backoff.md) | after many restarts of one epoch, a round without a quorum kept its guests waiting | fixed |
-| [LATE 52](late-52-round-with-an-owner-that-refuses.md) | a round can stall for minutes on an owner that refuses every part | **narrowed** |
+| [LATE 52](late-52-round-with-an-owner-that-refuses.md) | a round can stall for minutes on an owner that refuses every part | fixed |
 | [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | fixed |
 | [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **narrowed** |
 | [LATE 55](late-55-second-confirmation-waits.md) | without a quorum, the first answer after a skip came three seconds late | fixed |
@@ -452,7 +452,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 305](late-305-last-held-out-loss.md) | a held-out loss that is reported just before leaving reaches nobody | fixed |
 | [LATE 306](late-306-workers-copy-the-peers-memory.md) | a loader's workers keep a second copy of the peer's memory | fixed |
 | [LATE 671](late-671-batches-beyond-the-target.md) | a trainer that had done the whole epoch was handed more batches, which were dropped | fixed |
-| [LATE 780](late-780-survivor-of-two-waits.md) | when the only decider of two peers goes, the other waits for twenty seconds | **open** |
+| [LATE 780](late-780-survivor-of-two-waits.md) | when the only decider of two peers goes, the other waits for twenty seconds | fixed |
 | [LATE 573](late-573-first-burst.md) | a first burst is taken for the uplink's speed, so nobody punches holes | fixed |
 | [LATE 700](late-700-any-single-number-is-a-count.md) | a factor of one element was taken for a count | fixed |
 | [LATE 701](late-701-compiled-selection-fails.md) | a compiled loss with selected weights failed to compile | fixed |

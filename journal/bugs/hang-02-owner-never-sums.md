@@ -1,8 +1,6 @@
 # HANG 2: one owner whose disk stalled stopped the whole swarm
 
-**Narrowed.** An owner that does not finish its sum, does not report its parts, or withholds its sum loses its chunks. A hung step at the only dialable peer still stops the run.
-
-**What a user can do.** Have more dialable peers.
+**Fixed.** An owner that does not finish its sum, does not report its parts, or withholds its sum loses its chunks. A sole decider whose step hangs goes by its checkers.
 
 ## How it showed
 
@@ -75,10 +73,15 @@ Against that limit: one to four owners that hide what they hold, among two to se
 Each rule was taken out in turn. The test of a silent owner in the second round passed without its rule, and now tries every peer. Not waiting for an overdue step saves 5 s in 16 epochs,
 and `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` passes without it. It changes only when a seal is proposed: a decider still votes only for a state that it has computed.
 
-## What is left
+## The only dialable peer's step
+
+That peer is the only decider, and the others cannot reach each other, so no epoch closed. Once its step is overdue it now proposes and votes for the state that both of its checkers report (`outcome` in `round/ending.rs`).
+So that state too was computed twice, and on two machines. The hung peer goes on summing, passing updates on and leading the voters, and tells its own user nothing.
+
+An earlier trial of this was dropped, since the rosters then fell to one peer and no anchor followed. That no longer happens, and we did not look for the change that ended it.
+`the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends` was the expected failure, for three seals. It now also demands 200 more, with every other peer seated and saving going on. Its model is small.
+
+## What it does not do
 
 - An owner that withholds its sums costs every epoch 6 to 12 s and an upload. No warning names it.
-- If only one peer can be dialled and its *step* hangs, no epoch closes, just as if it were dead: it is the only decider, and the others cannot reach each other. Restart it, or have a second dialable peer.
-
-We tried letting that decider go by its two checkers' results. Three more epochs were sealed, which is all that the test asks. But the rosters then fell to one peer, and no anchor followed,
-so we did not keep it. The expected failure, in `roles.rs`, is `the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends`.
+- It takes two checkers. Of two peers the other waits, since promise 3e wants two results.

@@ -78,3 +78,4 @@ Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are thos
 The expected failures are `saving_goes_on_when_two_fifths_of_the_voters_quit_while_they_are_cut_off` and `saving_goes_on_when_the_disks_of_two_fifths_of_the_voters_fill_together`. A handover that takes too long has none.
 
 In a club, two friends who vanish within seconds can leave the steward unpinned. [Two of twelve simulated months](../clubs.md) then went for weeks without a save. That has no test either.
+Two of four or five voters are a lost quorum, and the steward could pin itself afterwards only by a warrant. Of four it would have no signer to spare, so one snapshot could fork the log. Of five it would have one, but then every `recover` would need the steward again, as [before the pin](../the-pin.md#what-it-gains-and-costs). It was not built.

@@ -1,6 +1,6 @@
 # HANG 8: while many peers keep dropping out, a round lasts for minutes
 
-**Narrowed.** Every round now ends, and with a tenth of 800 peers away no epoch takes two medians. With a third of a small swarm away, an epoch can still take minutes.
+**Narrowed.** Every round now ends, and with a tenth of 800 peers away no epoch takes two medians. With a third of a small swarm away, an epoch can still take up to two minutes.
 
 **What a user can do.** Keep failing links out.
 
@@ -65,16 +65,36 @@ Batches of 320 s, 400M on 2 Mbit/s, and an epoch of 25 minutes after the only fa
 Each unit test fails when its rule is taken out. Eviction was only read and unit-tested: an owner stops reporting what it has evicted, and sums only whole columns.
 [LATE 13](late-13-swamped-downlinks.md) was found on the way.
 
+## What outlasts a leader or a cut
+
+A line a second from the round's leader showed that churn was hardly ever high in the expected failure. Each leader counted its own setbacks, and leaders lasted no longer than owners did.
+
+- **A peer that comes back takes its seat again.** It was refused because it might have forgotten a promise. Only a decider makes any, and it now keeps those of the last round that it shared with others (`Desk::promises`).
+- **A leader calls back those in its line who lead only themselves** (`Follower::claim`). They went past it while their own link was down.
+- **Every delegate counts the setbacks,** for the whole epoch, and a lost leader is one.
+
+Six seeds of the expected failure, made 150 s long. One epoch of each closes before the faults tell.
+
+| | epochs in all | the longest, by seed |
+| --- | --- | --- |
+| before | 8 | 72, 128, 115, 137, 137, 135 s |
+| seats and calls | 13 | 75, 80, 119, 76, 132, 107 |
+| and the count. **Kept** | 18 | 59, 89, 113, 50, 76, 66 |
+| and few owners at the first high churn, and a set named again as soon as it would double | 15 | 65, 82, 115, 76, 72, 71 |
+| and one owner for each sum, the leader itself | 16 | 61, 61, 103, 62, 89, 84 |
+| or three, and no restart by a leader whom under half follow | 15 | 56, 73, 64, 111, 77, 72 |
+
+`a_peer_that_has_gone_on_alone_takes_its_seat_again_and_its_samples_count` and `the_next_leader_goes_on_counting_and_counts_nothing_twice` are new.
+
 ## What is left
 
-With a third of 80 peers away, and each dropping out twice a minute, a majority of the deciders or a group's three owners seldom last through a close. Rounds are given up and mustered every 10 to 30 s,
-each begins its uploads again, and an epoch takes up to three minutes. One or two owners to a group were no better. Nothing is lost, and the pace comes back when the dropouts end.
+With a third of 80 peers away, and each dropping out twice a minute, a majority of the deciders or a group's three owners seldom last through a close. Rounds are given up and mustered again,
+each begins its uploads again, and an epoch takes up to two minutes. One or two owners to a group were no better. Nothing is lost, and the pace comes back when the dropouts end.
 Nor does the fix help where each owner drops out about as often as an upload takes. Twelve peers on 5 Mbit/s, with uploads of 32 s and an owner asleep every 6 s, closed 9 epochs in four plays of 900 s before it and 6 after. Their deadline is over ten minutes.
 
-The cuts do the harm. With the test's sleeps alone, seed 4 closed an epoch every 19 to 27 s. With its cuts alone it closed none in 98 s, and the round was begun again six times.
-A peer that is cut off for 20 s goes on alone after 19, and may not take its seat again. So a round loses deciders for good, and each new round begins its uploads again.
+Before those three changes the cuts did the harm. With the test's sleeps alone, seed 4 closed an epoch every 19 to 27 s. With its cuts alone it closed none in 98 s, and the round was begun again six times.
 
-Two changes were tried on five seeds of 150 s, and neither was kept:
+Two changes were tried then, on five seeds of 150 s, and gained nothing by themselves:
 
 | | epochs closed in all |
 | --- | --- |
@@ -82,7 +102,7 @@ Two changes were tried on five seeds of 150 s, and neither was kept:
 | a leader calls back those in its line who lead only themselves after a cut | 6 |
 | that, and few owners after two setbacks | 9 |
 
-Parts that outlast a change of roster were not tried. The epoch of 65 s that the step's true cost once gave in `epochs_close_on_time_though_keepers_keep_dropping_out` no longer shows on its seed.
+The samples are there after 23 s. A close then needs about 10 s in which none of some ten owners and leaders goes, each of whom lasts 33 s on average. Two owners for each chunk, and parts that outlast a change of roster, were not tried. The epoch of 65 s that the step's true cost once gave in `epochs_close_on_time_though_keepers_keep_dropping_out` no longer shows on its seed.
 That cost is charged again, and the longest epoch took 35 s.
 
 The expected failure is `a_round_ends_within_a_minute_though_peers_keep_dropping_out`, in `crates/lab/tests/known_issues.rs`.

@@ -1,8 +1,6 @@
 # LATE 8: a host with a fast uplink gave healthy rounds up
 
-**Narrowed.** The host allows for slow deciders and owners. Two fast peers among slow ones still lose some rounds, for another reason.
-
-**What a user can do.** Go by `saved`.
+**Fixed.** The host allows for slow deciders and owners, and a fast peer among slow ones keeps its roles.
 
 ## How it showed
 
@@ -20,7 +18,7 @@ member cannot stretch the wait. They are timed at the second round's owners' upl
 a sole decider with a gigabit link gave every round up while it fetched the draft from a mate on DSL.
 
 A host that steps down hangs up on its slow followers, and so loses its own word of that. In one traced muster it and the next in line then checked in with each other until the round was given up.
-So a peer whose turn is over now sends on whoever comes to it (`Follower::redirect`, which has a unit test). The expected failure below still fails.
+So a peer whose turn is over now sends on whoever comes to it (`Follower::redirect`, which has a unit test).
 
 ## Tests
 
@@ -34,9 +32,14 @@ In such a swarm, a round that really is wedged is given up later.
 
 The test's case was played with other mixes of gigabit and DSL peers, on three seeds each. 1 + 1 had six to eight musters before the owners were allowed for, and now has none. 2 + 2 has up to one, and 2 + 3 up to seven.
 
-## What is left
+## Two fast peers among slow ones
 
-Fast peers measure their uplinks against slow receivers, are barred as collapsed, and step down as hosts. Where two do so at once, the round may lose its host and be mustered again. Epochs go on closing, and nothing saved is lost. That mix also saves some checkpoints late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md).
-Two changes were tried together, and not kept: a peer that still reads three times as fast as most was not barred, and a delay that a connection was known to need was not held against the uplink.
-The median epoch was about a sixth shorter, but six plays of eight had musters, where five had before. The fix of [LATE 13](late-13-swamped-downlinks.md) does not end them either.
-The expected failure is `two_fast_peers_with_three_slow_ones_give_no_round_up`, in `crates/lab/tests/round_endings.rs`.
+Eight of twelve plays still had musters. The traces showed three steps, each of which is now mended.
+
+| what happened | now |
+| --- | --- |
+| A gigabit uplink read far slower while its receivers were on DSL, and was barred as collapsed: 197 times in twelve plays. The barred peer stepped down, and hung up on its receivers to clear its link | No uplink is barred that still reads as fast as the median one (`Eviction::bar_collapsed`) |
+| Within 20 ms of that, the next leader began the round again without it, since five voters have none to spare | A voter whose connection closes has gone only once it has been silent for 1.5 s (`has_gone` in `commit/decision.rs`). Any closed connection could cost a club its uploads in that way |
+| A member that had lost two leaders at once led only itself, and began a round of one | [The leader calls it back](hang-08-rounds-stall-under-dropouts.md#what-outlasts-a-leader-or-a-cut) |
+
+The first was once tried without the others, and not kept. The three were measured only together. `two_fast_peers_with_three_slow_ones_give_no_round_up`, in `crates/lab/tests/round_endings.rs`, was the expected failure, and passes on its twelve seeds.

@@ -1,8 +1,6 @@
 # LATE 11: a swarm that lacks a quorum because disks hang names the wrong wait
 
-**Narrowed.** Such a swarm now says that it waits for a quorum. It can meet and answer while the disks of all its dialable peers hang from their start, but it cannot train.
-
-**What a user can do.** Have more dialable peers, and look at their disks.
+**Fixed.** Such a swarm says that it waits for a quorum. It meets, answers and trains while the disks of all its dialable peers hang from their start.
 
 ## How it showed
 
@@ -63,11 +61,14 @@ The cost: that one update is given up, as it is for a peer that is switched off.
 At 69f08a4 a tester hung the sole host's read, with the last backed update only on its disk. In seven runs the others went on 50 to 57 s after a sound dialable peer had started, and lost only that update.
 They waited again when that peer left, lost nothing when the disk recovered in time, and kept waiting when two updates were lacking.
 
-## What is left
+## A leader that has yet to answer
+
+A peer sums nothing until it has answered, so no epoch closed until the disk of a dialable peer worked. After 10 s such a leader now deals every chunk to a member that cannot be dialled, as it does [when its sums hang](hang-02-owner-never-sums.md#fix).
+Only those who reach that member count meanwhile. `a_swarm_trains_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts` was the expected failure, and passes on its twenty seeds.
+
+## What it does not do
 
 A voter's disk is seen to hang only once it has something to write, which may be after the minute for absent voters.
-
-A peer sums nothing until it has answered, so no epoch closes until the disk of a dialable peer works. The expected failure is `a_swarm_trains_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts`.
 The checker allows a wait for backed epochs only if more than the last is lacking, so it will blame the wait above if just that one is on the hung disk.
 
 A peer whose read hangs says so in its own status (`a_peer_whose_disk_hangs_as_it_starts_says_so`), but the others do not say whose disk they wait for.

@@ -24,3 +24,5 @@ The three epochs during the cut take 129, 72 and 92 s, where they took 143, 138 
 ## Test
 
 `the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied`, in `crates/lab/tests/known_issues.rs`.
+
+Since the changes of [HANG 8](hang-08-rounds-stall-under-dropouts.md#what-outlasts-a-leader-or-a-cut) that seed passes, perhaps by chance. **No test reproduces it.**

@@ -1,6 +1,6 @@
 # LATE 52: a round can stall for minutes on an owner that refuses every part
 
-**Narrowed.** One of its three causes is removed, by which the host did not begin the round again. The whole stall has not been replayed since.
+**Fixed.** A leader that cannot sum has an undialable member stand in for it.
 
 ## How it showed
 
@@ -29,12 +29,10 @@ We did not trace why that peer was made the owner, why no undialable member stoo
 
 A decider forgets a proposal that awaits its vote once it has promised a later ballot, since it can never vote for it. As the next host it is then free to begin the round again for its guests.
 
+The owner was the leader itself, which takes every chunk when it has no candidate. A member stood in only if the leader's sums hung. Now one also does if the leader has been unable to own for 10 s (`Tenure::stand_in`).
+That mended [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md#a-leader-that-has-yet-to-answer) too.
+
 ## Tests
 
-`a_decider_stops_waiting_to_vote_in_a_ballot_once_it_has_promised_a_later_one`, in `commit/decider.rs`.
-
-As for the whole stall: **No test reproduces it.** Seed 140000006 shows it only at 5a969e5. The lab's checker now fails any run in which steady peers have offered the target and no seal comes for two minutes.
-
-## What is left
-
-The fix was not played at that commit. A round whose only possible owner refuses parts, and that has no guests, still lasts until its deadline.
+`a_decider_stops_waiting_to_vote_in_a_ballot_once_it_has_promised_a_later_one`, in `commit/decider.rs`, and `epochs_close_beside_a_sole_dialable_peer_that_has_restarted_and_has_yet_to_answer`, in `crates/protocol/tests/hostile/roles.rs`.
+The second makes the stall's position by design: the only possible owner refuses every part, and there is no guest. Seed 140000006 showed the stall only at 5a969e5, and the fix was not played at that commit.

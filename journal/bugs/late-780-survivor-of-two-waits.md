@@ -1,8 +1,6 @@
 # LATE 780: when the only decider of two peers goes, the other waits for twenty seconds
 
-**Open.**
-
-**What a user can do.** Have three dialable peers.
+**Fixed.** It waits under 12 s, of which 6 are the search for others.
 
 ## How it showed
 
@@ -12,13 +10,18 @@ If the one that goes cannot be dialled, and so never decides, the wait is always
 
 ## Cause
 
-This is from reading. A round of two dialable peers has one decider. The other member gives that round up after 13 s (`STALLED_AFTER`), even though it has seen the connection close.
+A round of two dialable peers has one decider. The other member gave that round up after 13 s (`STALLED_AFTER`), even though it had seen the connection close. That time is for going past three silent leaders, and there were none to go past.
 It then searches for 6 s before it goes on alone (`ALONE_AFTER`).
 
-## What is left to try
+## Fix
 
-Give a round up once most of its deciders' connections are known to be lost. It was not tried: a connection also closes when a link fails for a moment, and more rounds would then fork.
+A round no longer counts as working once it has been quiet for 3.5 s, every decider's connection is lost, and another dialable member may be there (`Round::turnout`).
+The peer keeps the round while it searches, and goes on in it if a decider answers again. Those who have only a sole server wait as before, since they could only go on one by one.
 
-## Test
+## Cost
 
-`outside/bugs/open/late_780_survivor_of_two_waits_twenty_seconds.py`, an expected failure.
+A dialable peer that is no decider, and is cut off from all of them, goes on alone some seconds sooner. It [takes its seat again](hang-08-rounds-stall-under-dropouts.md#what-outlasts-a-leader-or-a-cut) when the cut heals.
+
+## Tests
+
+`the_survivor_of_two_does_not_wait_for_further_leaders…` in `crates/lab/tests/round_endings.rs`, and on real peers `outside/bugs/open/late_780_survivor_of_two_waits_twenty_seconds.py`, which was the expected failure.

@@ -13,13 +13,12 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 EVIDENCE = {
     "hang-200": "`recover --yes` exits 2",
     "hang-1900": "all voters are online",
-    "late-780": "three epochs took",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
 ALWAYS_SHOWN = {"hang-200", "hang-1900"}
 # These are fixed, and no quicker test shows them. Their scripts must pass.
 # `make bugs` plays the other fixed ones.
-FIXED = {"hang-130", "late-111", "late-306"}
+FIXED = {"hang-130", "late-111", "late-306", "late-780"}
 MOST_SET_UPS = 3
 
 

@@ -275,14 +275,13 @@ fn peers_find_each_other_after_all_their_addresses_have_changed_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 11")]
 fn a_swarm_trains_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts() {
     let classes = [class("server", 1, 0), class("hidden", 7, 0).replace(" }", ", reachable = false }")];
     let events = "{ at_s = 30, do = 'kill', share = 1.0, for_s = 5 },
                   { at_s = 35.001, do = 'stall', class = 'server', for_s = 250 }";
     let is_step = |line: &Line| line.t > 35.0 && matches!(line.entry, Entry::Applied { .. });
     let trains = plays(RUN, &classes, events, 280).all(|played| played.lines.iter().any(is_step));
-    assert!(trains, "known issue LATE 11: seven of eight voters have been back for four minutes, and close no epoch");
+    assert!(trains, "seven of eight voters have been back for four minutes, and close no epoch");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 use swarmstep_lab::record::{Entry, History, Line, Wait};
-use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::scenario::{Activity, Scenario};
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
 
 /// Each peer is a class of its own: a name, whether it is online at the launch, and whether it can be dialled. The first is
@@ -350,5 +350,40 @@ fn friends_who_switch_off_soon_after_one_another_in_a_long_epoch_leave_the_stewa
         assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
         let voters = voters_at(&played, end_s);
         assert!(voters.len() == 4 && voters.contains(&"first"), "{friends} friends, seed {seed}: {voters:?}");
+    }
+}
+
+/// The one who stayed up has 35 Mbit/s. The updates of its evening take a minute and a half, and a state takes six.
+#[test]
+fn a_friend_who_left_early_replays_the_evening_and_downloads_no_state() {
+    let text = "duration_s = 760
+        rendezvous = true
+        class = [{ name = 'early', count = 1, samples_per_s = 6, up_mbit = 300, latency_ms = 10 },
+                 { name = 'late', count = 1, samples_per_s = 6, up_mbit = 35, down_mbit = 300, latency_ms = 25 },
+                 { name = 'others', count = 3, samples_per_s = 6, up_mbit = 300, latency_ms = 10 }]
+        event = [{ at_s = 30, do = 'kill', class = 'early', for_s = 520 },
+                 { at_s = 500, do = 'kill', class = 'others', share = 1.0 },
+                 { at_s = 500, do = 'kill', class = 'late', for_s = 100 }]
+        [run]
+        target_samples = 600
+        padding_mb = 1600
+        padding_width = 1024
+        padding_optimizer = 'muon'
+        codec = 'trellis'
+        checkpoint_every = 2";
+    for seed in 1..=3 {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
+        assert!(played.halt.is_none() && played.report.passed(), "seed {seed}: {}", played.report);
+        let (saved, _) = crate::known_issues::saved(&played, 500.0);
+        let own = played.lines.iter().filter(|line| line.peer.as_deref() == Some("early-0"));
+        let (mut is_behind, mut has_saved) = (true, false);
+        for line in own {
+            match line.entry {
+                Entry::Doing { activity: Activity::CatchingUp, on } => is_behind = on,
+                Entry::Stored { epoch, .. } => has_saved |= epoch == saved,
+                _ => {}
+            }
+        }
+        assert!(!is_behind && has_saved, "seed {seed}: behind {is_behind}, has the saved checkpoint {has_saved}");
     }
 }

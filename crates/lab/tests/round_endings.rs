@@ -72,9 +72,8 @@ fn a_fast_host_that_is_the_only_decider_gives_no_round_up_for_its_slow_mate() {
     assert_eq!(musters.count(), 0, "healthy rounds were given up");
 }
 
-/// The fast peers' uplinks are measured against slow receivers, so both are found to have collapsed and step down.
+/// The fast peers' uplinks are measured against slow receivers, so both seem to have collapsed.
 #[test]
-#[should_panic(expected = "known issue LATE 8")]
 fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
     let text = "duration_s = 2400
         run = { target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 10 }
@@ -86,7 +85,7 @@ fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
         late_saves += played.report.violations.len();
         played.lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
     });
-    assert!(!musters, "known issue LATE 8: healthy rounds were given up");
+    assert!(!musters, "healthy rounds were given up");
     assert_eq!(late_saves, 0, "that is LATE 16");
 }
 
@@ -225,5 +224,36 @@ fn members_follow_a_new_host_that_has_gone_on_to_the_next_round_before_they_reac
             .filter(|line| matches!(line.entry, Entry::Doing { activity: Activity::Matching, on: false }));
         let took_s = answers.last().map_or(0.0, |line| line.t - killed_s);
         assert!(took_s < 3.0, "seed {seed}: a member had no host for {took_s:.1} s");
+    }
+}
+
+/// Only one of two decides, and in half of the plays that is the one who dies.
+#[test]
+fn the_survivor_of_two_does_not_wait_for_further_leaders_that_its_round_does_not_have() {
+    let text = "duration_s = 60
+        run = { target_samples = 12, padding_mb = 0.1, checkpoint_every = 10 }
+        class = [{ name = 'a', count = 2, samples_per_s = 20, up_mbit = 50, latency_ms = 10 }]
+        event = [{ at_s = 20, do = 'kill', class = 'a' }]";
+    for seed in 1..=12 {
+        let longest_s = play(seed, text, &Options::default()).report.epoch_s.max;
+        assert!(longest_s < 12.0, "seed {seed}: an epoch took {longest_s:.1} s");
+    }
+}
+
+/// The cut lasts until the peer has begun a round by itself, and ends while the others' first round is still open.
+#[test]
+fn a_peer_that_has_gone_on_alone_takes_its_seat_again_and_its_samples_count() {
+    let text = "duration_s = 50
+        run = { target_samples = 2400, padding_mb = 0.1, checkpoint_every = 10 }
+        class = [{ name = 'a', count = 12, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }]
+        event = [{ at_s = 1, do = 'partition', count = 1, for_s = 22 }]";
+    for seed in 1..=8 {
+        let lines = play(seed, text, &Options::default()).lines;
+        let mut later = lines.iter().filter(|line| line.t > 1.0).map(|line| &line.entry);
+        assert!(later.any(|entry| matches!(entry, Entry::Mustered { size: 1, .. })), "seed {seed}");
+        let listing =
+            later.find_map(|entry| if let Entry::Sealed(sealed) = entry { sealed.listing.as_ref() } else { None });
+        let peers = std::collections::BTreeSet::from_iter(&listing.expect("the epoch closes").peers);
+        assert_eq!(peers.len(), 12, "seed {seed}");
     }
 }

@@ -9,7 +9,7 @@ use super::holdings::Holdings;
 use super::writes::{Marks, Writes};
 use super::{Excuse, Findings, Forks, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name, Wait};
-use crate::scenario::Deed;
+use crate::scenario::{Activity, Deed};
 
 /// After this long without churn, every awake and connected peer is within one epoch of the newest.
 pub const CALM_S: f64 = 60.0;
@@ -34,6 +34,9 @@ struct Peer {
     /// Whether its disk has ever seen the swarm, and so knows more addresses than the invitation's.
     has_joined: bool,
     down_mbit: Option<f64>,
+    up_mbit: Option<f64>,
+    /// Whether this process is more than an epoch behind the newest that it knows of.
+    is_catching_up: bool,
     /// Infinite while its disk takes no new file.
     disk_full_until_s: Option<f64>,
     writes: Writes,
@@ -165,6 +168,9 @@ impl<'a> Swarm<'a> {
         if matches!(line.entry, Entry::Doing { .. } | Entry::Offered(_) | Entry::Usage(_)) {
             if let Some(peer) = line.peer.as_ref().and_then(|name| self.peers.get_mut(name)) {
                 peer.marks.follow(line.t, &line.entry, peer.writes);
+                if let Entry::Doing { activity: Activity::CatchingUp, on } = line.entry {
+                    peer.is_catching_up = on;
+                }
             }
             return;
         }
@@ -200,6 +206,7 @@ impl<'a> Swarm<'a> {
             Entry::Online => {
                 if peer.exit != Some(Exit::Sleep) {
                     (peer.at, peer.wait, peer.waited, peer.guest_since_s) = (None, None, None, None);
+                    peer.is_catching_up = false;
                 }
                 peer.has_joined &= !peer.exit.is_some_and(Exit::clears_disk);
             }
@@ -211,7 +218,9 @@ impl<'a> Swarm<'a> {
                 peer.guest_since_s = peer.guest_since_s.or((wait == Some(Wait::Seat)).then_some(line.t));
                 peer.left_at_s = peer.left_at_s.or((wait == Some(Wait::State)).then_some(line.t));
             }
-            Entry::Link { down_mbit, .. } => (peer.down_mbit, peer.link_changed_at_s) = (down_mbit, Some(line.t)),
+            Entry::Link { down_mbit, up_mbit, .. } => {
+                (peer.down_mbit, peer.up_mbit, peer.link_changed_at_s) = (down_mbit, up_mbit, Some(line.t));
+            }
             _ if peer.writes.follow(&line.entry) => {
                 peer.disk_full_until_s = Some(if peer.writes.are_blocked() { f64::INFINITY } else { line.t });
                 // It is seated only if it can write its mark.
@@ -332,12 +341,34 @@ impl<'a> Swarm<'a> {
         self.excuse_strays(&circles, t, findings);
         for members in circles {
             let newest = members.iter().filter_map(|name| Some((self.peers[name].running_at()?, *name))).max();
+            if newest.is_none() {
+                self.allow_for_thin_donors(&members, t, findings);
+            }
             self.compare_members(&members, newest, t, findings);
             if let Some(((_, seal), leader)) = newest.filter(|_| !self.is_saving_blamed)
                 && let Some(epoch) = self.overdue_checkpoint(&members, seal, t, since_s)
             {
                 self.judge_saving(&members, leader, epoch, t, findings);
             }
+        }
+    }
+
+    /// A state has two links to cross. Where nobody runs yet, and the uplinks of all who are not fetching it cannot carry one
+    /// copy in a minute, the circle's minute begins when the last has it, or when that copy could have crossed.
+    fn allow_for_thin_donors(&mut self, members: &[&'a Name], t: f64, findings: &mut Findings) {
+        let (fetchers, donors): (Vec<&Name>, Vec<&Name>) =
+            members.iter().partition(|it| self.peers[**it].is_catching_up);
+        let up_mbit: Option<f64> = donors.iter().map(|name| self.peers[name].up_mbit).sum();
+        let bytes = self.history.start().and_then(|start| start.state_bytes);
+        let (Some(up_mbit), Some(bytes), Some(&fetcher)) = (up_mbit.filter(|&it| it > 0.0), bytes, fetchers.first())
+        else {
+            return;
+        };
+        let state_s = bytes as f64 * 8.0 / (up_mbit * 1e6);
+        if state_s > CALM_S && t - self.churn_at_s <= state_s {
+            let evidence = || format!("its donors' uplinks need {state_s:.0} s for the state");
+            findings.excuse(Excuse::ThinLink, t, Some(fetcher), 0, evidence);
+            members.iter().for_each(|name| self.peers.entry(name).or_default().resumed_at_s = Some(t));
         }
     }
 

@@ -16,7 +16,8 @@ pub enum Excuse {
     NoBackedState,
     /// A new peer has caught up and says that it waits for a seat, and no epoch has ended since, or one only just has.
     NextEpoch,
-    /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch.
+    /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch. Where nobody runs yet,
+    /// that may be its donors' uplinks.
     ThinLink,
     /// A peer is behind while its disk takes no writes, and so may tell no epoch.
     CannotMark,

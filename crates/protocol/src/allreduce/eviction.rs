@@ -109,6 +109,11 @@ impl Eviction {
         shares.retain(|(share, seat)| {
             share * COLLAPSE < usual && !self.barred.contains_key(seat) && !done.contains(seat)
         });
+        // A fast uplink reads far slower while its receivers are slow, and is still the best that there is.
+        let mut uplinks = Vec::from_iter(candidates.iter().map(|&(_, uplink)| uplink));
+        uplinks.sort_unstable();
+        let median = uplinks[uplinks.len() / 2];
+        shares.retain(|&(_, seat)| candidates.iter().any(|&(it, uplink)| it == seat && uplink < median));
         let suspects: Vec<Seat> = shares.into_iter().map(|(_, seat)| seat).collect();
         // Where links falter one after another, the cause is shared.
         let room = candidates.len().div_ceil(3).saturating_sub(self.barred.len());

@@ -128,8 +128,9 @@ impl Follower {
     }
 
     /// Whether a redirect changes our leader. We believe our own about who has the key, and a later one about itself.
-    pub fn is_moved_by(&self, plan: &Plan, from: PeerId, view: View) -> bool {
-        let claimed = view > self.view && plan.contact(self.seat_in(plan, view)).id == from;
+    /// An earlier one too, if our turn has come and we have been `left_alone`: the fault was ours then.
+    pub fn is_moved_by(&self, plan: &Plan, from: PeerId, view: View, left_alone: bool) -> bool {
+        let claimed = (view > self.view || left_alone) && plan.contact(self.seat_in(plan, view)).id == from;
         (claimed || self.leader(plan).id == from) && self.seat_in(plan, view) != self.seat_in(plan, self.view)
     }
 
@@ -142,11 +143,13 @@ impl Follower {
         }
     }
 
-    /// As a leader that has taken over and been followed, tells the others in line.
-    pub fn claim(&mut self, cx: &mut Context, plan: &Plan) {
-        if self.view > View(0) && cx.now - self.claimed_at >= HEARTBEAT {
+    /// As a leader that has been followed, tells the others in line. The first leader tells only those that it `misses`.
+    pub fn claim(&mut self, cx: &mut Context, plan: &Plan, misses: impl Fn(PeerId) -> bool) {
+        if cx.now - self.claimed_at >= HEARTBEAT {
             self.claimed_at = cx.now;
-            for &seat in plan.leaders(self.key).iter().filter(|&&seat| !self.is_led_by(plan, Some(seat))) {
+            let is_due = |seat: Seat| self.view > View(0) || misses(plan.contact(seat).id);
+            let line = plan.leaders(self.key).iter();
+            for &seat in line.filter(|&&seat| !self.is_led_by(plan, Some(seat)) && is_due(seat)) {
                 cx.send_in(plan.id, plan.contact(seat), RoundMessage::Redirect(self.key, self.view));
             }
         }

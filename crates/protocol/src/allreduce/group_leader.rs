@@ -461,7 +461,8 @@ impl GroupLeader {
             let any_trains = able.clone().any(trains);
             let able = able.filter(|entry| trains(entry) || !any_trains);
             let able = able.filter_map(|entry| Some((entry.seat?, &entry.check_in.entry.info)));
-            candidates.extend(self.tenure.stand_in(cx, able));
+            let is_unable = self.entries.get(&cx.me.id).is_some_and(|own| !own.check_in.entry.may_own);
+            candidates.extend(self.tenure.stand_in(cx, is_unable, able));
         }
         candidates
     }

@@ -13,7 +13,7 @@ use crate::types::plan::Plan;
 use crate::types::progress::{Dated, Outlook};
 use crate::types::roster::PeerInfo;
 use crate::types::time::Time;
-use crate::types::timing::{HEARTBEAT, SILENCE};
+use crate::types::timing::{HEARTBEAT, PATIENCE, SILENCE};
 use crate::wire::message::RoundMessage;
 
 /// The most peers under one key.
@@ -63,14 +63,17 @@ impl Tenure {
         (may_own && info.contact == listed.contact).then_some((seat, uplink))
     }
 
-    /// One of the `able` to own every chunk, for a leader that has no candidate and whose own sums hang. It cannot be
-    /// dialled, so only its own parts and the leader's reach it, and those two make up the target.
+    /// One of the `able` to own every chunk, for a leader that has no candidate and `is_unable` itself: its sums hang, or
+    /// it has yet to answer. The stand-in cannot be dialled, so only its own parts and the leader's are sure to reach it.
     pub fn stand_in<'a>(
         &self,
         cx: &Context,
+        is_unable: bool,
         able: impl Iterator<Item = (Seat, &'a PeerInfo)>,
     ) -> Option<(Seat, BytesPerSecond)> {
-        let hidden = able.filter(|(_, info)| info.contact.address.is_none() && cx.owes_sum_from_before(self.since));
+        // A first answer seldom takes longer, and then all could have fed the leader.
+        let is_due = cx.owes_sum_from_before(self.since) || is_unable && self.age(cx) > PATIENCE;
+        let hidden = able.filter(|(_, info)| info.contact.address.is_none() && is_due);
         hidden.map(|(seat, info)| (seat, info.uplink)).min()
     }
 }

@@ -95,6 +95,18 @@ impl Checkers {
         self.progress_at.is_some_and(|at| cx.now - at < patience(cx, plan).max(CHUNK_PATIENCE))
     }
 
+    /// Whether they can compute a state twice between them.
+    pub fn are_enough(&self) -> bool {
+        self.seats.len() == CHECKERS
+    }
+
+    /// The state that all of them have got with this update, if it is one and the same.
+    pub fn agreed<'a>(&self, leader: &'a RoundLeader, update: Hash) -> Option<&'a Manifest> {
+        let mut results = self.seats.iter().map(|seat| leader.rehearsals.get(seat));
+        let first = results.next()??;
+        (first.0 == update && results.all(|other| other == Some(first))).then_some(&first.1)
+    }
+
     /// What they say of the decider's `own` result for an update.
     pub fn verdict(
         &mut self,

@@ -14,6 +14,7 @@ use crate::types::plan::Plan;
 use crate::types::roster::{PeerInfo, Roster, group_size};
 use crate::types::seal::{Body, Course, Eras, LeaseTerms, Seal, Update};
 use crate::types::time::ms;
+use crate::types::timing::SILENCE;
 
 /// A round this young has computed little, and so loses little by being given up.
 const YOUNG: Duration = ms(3000);
@@ -112,7 +113,7 @@ pub(crate) fn needs_upkeep(cx: &Context, leader: &RoundLeader, plan: &Plan, uplo
     let is_urgent = || {
         leader.outlook().within().is_none_or(|within| within > YOUNG)
             && leader.age(cx) > YOUNG
-            && voters.have_none_to_spare(|voter| voter.is_in(plan) && !has_gone(leader, plan, voter))
+            && voters.have_none_to_spare(|voter| voter.is_in(plan) && !has_gone(cx, leader, plan, voter))
             && is_gathered(cx, leader, plan)
     };
     if is_futile || !(is_time_for_upkeep(cx, leader, plan, upload) || is_urgent()) {
@@ -122,13 +123,15 @@ pub(crate) fn needs_upkeep(cx: &Context, leader: &RoundLeader, plan: &Plan, uplo
         let mut infos = leader.register.present().filter(|info| info.contact.id == holder.contact.id);
         infos.any(|info| holder.disk_failed || !info.disk_failed)
     };
-    let gone = voters.list().iter().filter(|voter| has_gone(leader, plan, voter)).count();
+    let gone = voters.list().iter().filter(|voter| has_gone(cx, leader, plan, voter)).count();
     voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
 }
 
-/// Whether a voter is in the roster, and no longer present.
-fn has_gone(leader: &RoundLeader, plan: &Plan, voter: &Voter) -> bool {
-    plan.info_of(&voter.peer).is_some_and(|info| !leader.register.has(info.contact.id))
+/// Whether a voter is in the roster, and no longer present. One whose connection has only just closed may be dialling again.
+fn has_gone(cx: &Context, leader: &RoundLeader, plan: &Plan, voter: &Voter) -> bool {
+    let may_be_dialling = |peer| cx.was_lost(peer) && cx.silence_of(peer) < SILENCE / 2;
+    let has_gone = |peer| !leader.register.has(peer) && !may_be_dialling(peer);
+    plan.info_of(&voter.peer).is_some_and(|info| has_gone(info.contact.id))
 }
 
 /// Whether the round should begin again for a guest, or a peer that has woken since its roster was made. Neither is

@@ -16,9 +16,20 @@ impl Peer {
         self.cx.anchors.tier(tip) > Tier::BelowFloor && tip.next_charter(&self.cx.charter).version() <= VERSION
     }
 
+    /// Whether the floor is the seal of the round that it is working in, and the anchor has overtaken that on another
+    /// connection. The round can have no other seal, so this peer is only behind.
+    pub(super) fn awaits_own_seal(&self) -> bool {
+        let (anchor, tip) = (self.cx.anchors.newest(), self.replica.tip().rank());
+        let (floor, is_running) = (anchor.floor.rank, !self.replica.is_held_back && self.turnout().is_some());
+        self.round.as_ref().filter(|_| is_running && !anchor.is_order()).is_some_and(|round| {
+            let branch = if round.plan.term == 0 { tip.branch } else { round.plan.id };
+            (floor.rollback, floor.branch, floor.closed) == (tip.rollback, branch, tip.closed + 1)
+        })
+    }
+
     /// Leaves a round that is not on the tip, whose branch an anchor has ended, or that has lost its deciders before it began.
     pub(super) fn leave_outdated_round(&mut self) {
-        let (tip, may_go_on) = (self.replica.tip().hash(), self.may_go_on());
+        let (tip, may_go_on) = (self.replica.tip().hash(), self.may_go_on() || self.awaits_own_seal());
         self.round.take_if(|round| round.parent.hash() != tip || !may_go_on);
         // Nothing has been computed in it, and others may be changing view without the state that this peer has.
         if self.has_lost_deciders() {
@@ -28,7 +39,7 @@ impl Peer {
 
     /// Whether its round has gone quiet, though not yet for long enough to be given up, and no decider can be reached.
     pub(super) fn has_lost_deciders(&self) -> bool {
-        let are_lost = |round: &Round| round.plan.decider_ids().iter().all(|&id| self.cx.was_lost(id));
+        let are_lost = |round: &Round| round.has_lost_deciders(&self.cx);
         self.turnout().is_some_and(|turnout| !turnout.lively) && self.round.as_ref().is_some_and(are_lost)
     }
 

@@ -13,7 +13,7 @@ use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::wire::message::Message;
 
-/// Somebody else is asked if no seal has come after this long.
+/// Somebody else is asked too if no seal has come after this long.
 const ASK_GAP: Duration = ms(1000);
 /// After this long the state is downloaded instead.
 const PATIENCE: Duration = ms(8000);
@@ -23,7 +23,7 @@ pub(super) struct MissedSeals {
     /// The one that it asks for, and since when.
     wanted: Option<(Hash, Time)>,
     due_at: Time,
-    /// Whom to ask next: the last who sent any seal.
+    /// Whom to ask first: the last who sent any seal.
     pub donor: Option<Contact>,
 }
 
@@ -49,8 +49,11 @@ impl Peer {
             missed.due_at = cx.now + ASK_GAP;
             let tip = self.replica.tip();
             let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
-            let donor = missed.donor.take().or_else(|| pick_donor(cx, tip, plan));
-            donor.into_iter().for_each(|donor| cx.send(donor, Message::AskSeal(wanted)));
+            // Its donor may only have been busy, and after a night the roster lists none but lives that have ended.
+            let is_first = missed.donor.is_some() && missed.wanted == Some((wanted, cx.now));
+            let other = (!is_first).then(|| pick_donor(cx, tip, plan)).flatten();
+            let other = other.filter(|other| missed.donor.is_none_or(|donor| donor.id != other.id));
+            missed.donor.into_iter().chain(other).for_each(|donor| cx.send(donor, Message::AskSeal(wanted)));
         }
     }
 

@@ -228,7 +228,7 @@ impl Peer {
     /// Clears the peer to go on if it is in a running round, and otherwise says why it is not.
     fn wait(&mut self) -> Option<Wait> {
         let (cx, anchor) = (&self.cx, self.cx.anchors.newest());
-        if !self.may_go_on() {
+        if !self.may_go_on() && !self.awaits_own_seal() {
             self.clearance = Clearance { met_at: self.clearance.met_at, ..Clearance::default() };
             self.replica.is_held_back = true;
             return (!self.checkpoints.is_reading()).then_some(Wait::State { epoch: anchor.floor.rank.epoch });

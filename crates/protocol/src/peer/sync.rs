@@ -7,6 +7,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::Peer;
+use crate::commit::decider::Decider;
 use crate::membership::lobby::HINTS;
 use crate::round::{LIVELY_FOR, Round};
 use crate::types::anchor::AnchorId;
@@ -26,8 +27,8 @@ const PAPERS_QUEUE: Duration = ms(1000);
 const BULKY_BYTES: u64 = 256 << 10;
 const CHARITY: BytesPerSecond = BytesPerSecond(25_000);
 const CHARITY_AHEAD: Duration = ms(60_000);
-/// How many rounds on seals that it may come back to a peer remembers having been in.
-const MAX_ENTERED: usize = 1024;
+/// How many rounds on seals that it may come back to a peer remembers having been a decider in.
+const MAX_DECIDED_IN: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Desk {
@@ -37,7 +38,10 @@ pub(super) struct Desk {
     free_at: Time,
     /// Until when its [`CHARITY`] is spent.
     given_until: Time,
-    entered: VecDeque<RoundId>,
+    /// The rounds in which it has been a decider.
+    decided_in: VecDeque<RoundId>,
+    /// What it had promised in the last of those that had other members. With that it may take its seat there again.
+    promises: Option<(RoundId, Decider)>,
     /// Its newest anchor when it entered its present round.
     pub anchor_on_entry: AnchorId,
     /// When it last entered a view change's round.
@@ -203,7 +207,10 @@ impl Peer {
 
     /// Leaves the present round for `plan`, or for none, and takes this peer's followers along.
     fn move_on(&mut self, informer: PeerId, before: Rank, plan: Option<(Arc<Plan>, Duration)>) {
-        let (left, tip) = (self.round.take(), self.replica.tip().clone());
+        let (mut left, tip) = (self.round.take(), self.replica.tip().clone());
+        if let Some(left) = left.as_mut().filter(|left| left.plan.roster.0.len() > 1) {
+            self.desk.promises = left.take_decider().map(|it| (left.plan.id, it)).or(self.desk.promises.take());
+        }
         left.iter().for_each(|round| round.note_uploads(&mut self.cx, self.training.offers()));
         left.iter().for_each(|round| self.uplink.capacity.on_round(round.summed_backlog(), round.is_evicted()));
         if left.as_ref().is_none_or(|round| round.parent.closed != tip.closed) {
@@ -216,9 +223,13 @@ impl Peer {
         if let Some((plan, age)) = plan {
             self.keeper.recall(&mut self.cx);
             self.cx.strangers.on_new_round(tip.epoch, &plan.roster);
-            let (id, fresh) = (plan.id, !self.desk.entered.contains(&plan.id));
-            self.desk.entered.extend(fresh.then_some(id));
-            self.desk.entered.drain(..self.desk.entered.len().saturating_sub(MAX_ENTERED));
+            let (id, decided_in) = (plan.id, &mut self.desk.decided_in);
+            let decider = self.desk.promises.take_if(|(round, _)| *round == id).map(|(_, decider)| decider);
+            let has_forgotten = decided_in.contains(&id) && decider.is_none();
+            if !decided_in.contains(&id) && plan.decider_ids().contains(&self.cx.me.id) {
+                decided_in.push_back(id);
+                decided_in.drain(..decided_in.len().saturating_sub(MAX_DECIDED_IN));
+            }
             self.desk.term = self.desk.term.max(plan.term);
             if plan.term > 0 {
                 self.desk.view_changed_at = self.cx.now;
@@ -227,13 +238,8 @@ impl Peer {
             self.lobby.share(&mut self.cx, &plan);
             self.hearsay.hear_roster(self.cx.anchors.newest(), &plan);
             self.anchoring.rounds.enter(&self.cx, tip.clone(), plan.clone());
-            let mut round = Round::new(
-                &self.cx,
-                &self.replica.chain,
-                plan,
-                fresh && (self.desk.has_sat || self.replica.is_ready()),
-                age,
-            );
+            let may_sit = !has_forgotten && (self.desk.has_sat || self.replica.is_ready());
+            let mut round = Round::new(&self.cx, &self.replica.chain, plan, may_sit, decider, age);
             left.iter().for_each(|left| round.succeed(&self.cx, left));
             self.training.ration = self.cx.stranger.map(|_| round.own_ration(&self.cx));
             self.desk.has_sat |= round.seat.is_some();

@@ -7,6 +7,7 @@ use swarmstep_tensor::{Hash, Stage};
 use super::{ABANDON_AFTER, Held, Replica};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
+use crate::types::branch::Rank;
 use crate::types::ids::Contact;
 use crate::types::seal::Seal;
 use crate::types::time::ms;
@@ -135,6 +136,12 @@ impl Replica {
         }
         self.abandon(cx);
         true
+    }
+
+    /// Whether it is getting to the tip by updates, and has yet to pass this seal.
+    pub fn replays_through(&self, rank: Rank) -> bool {
+        let ahead = self.position().filter(|_| self.target.is_none()).and_then(|own| self.chain.after(own.hash()));
+        ahead.is_some_and(|seals| seals.iter().any(|seal| seal.rank() == rank))
     }
 
     /// The mean size of the updates since its state, each by the codec of its own epoch.

@@ -4,14 +4,16 @@ use swarmstep_tensor::Hash;
 
 use super::restart::Restart;
 use super::{Outcome, Round, Status};
-use crate::commit::checkers::Verdict;
+use crate::allreduce::round_leader::RoundLeader;
+use crate::commit::checkers::{Checkers, Verdict};
 use crate::commit::decision::Ending;
 use crate::commit::{decider, decision};
 use crate::replica::{Rehearsal, Replica};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::payload::Manifest;
-use crate::types::seal::UncheckedProposal;
+use crate::types::plan::Plan;
+use crate::types::seal::{Seal, UncheckedProposal};
 use crate::wire::note::{Note, Refusal};
 use crate::wire::reason::RestartReason;
 
@@ -51,7 +53,8 @@ impl Round {
     /// Votes, and as the swarm's proposer proposes.
     pub(super) fn decide(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
         let (plan, parent, decider) = (&*self.plan, &self.parent, self.decider.as_mut()?);
-        let outcome = |update| replica.outcome(parent, plan.id, update);
+        let outcome =
+            |update| outcome(cx, replica, (plan, parent), (&self.checkers, self.round_leader.as_ref()), update);
         if let Some(state) = decider.pending().and_then(|proposal| outcome(proposal.update_root())) {
             decider.vote(cx, plan, state.root());
         }
@@ -59,7 +62,9 @@ impl Round {
             return Some(Outcome::Sealed(seal));
         }
         let no_state = Manifest::of(&[]);
-        let result = |root| outcome(Some(root)).or(replica.has_failed(plan.id, root).then_some(&no_state));
+        let result = |root| {
+            replica.outcome(parent, plan.id, Some(root)).or(replica.has_failed(plan.id, root).then_some(&no_state))
+        };
         let rehearsed = self.draft.as_ref().and_then(|&(root, _)| Some((root, result(root)?)));
         if let Some(delegate) = &self.delegate {
             decider.prompt(cx, plan, delegate.follower.leader(plan), rehearsed);
@@ -75,7 +80,9 @@ impl Round {
         let (plan, parent, decider, leader) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.round_leader.as_ref()?);
         let epoch = parent.epoch.next();
-        let own = leader.draft().and_then(|draft| replica.outcome(parent, plan.id, Some(draft.root)));
+        let own = leader
+            .draft()
+            .and_then(|draft| outcome(cx, replica, (plan, parent), (&self.checkers, Some(leader)), Some(draft.root)));
         let verdict =
             leader.draft().zip(own).map(|(draft, own)| self.checkers.verdict(cx, plan, leader, draft.root, own));
         let is_disputed = decider.is_free() && verdict == Some(Verdict::Disputed);
@@ -137,4 +144,18 @@ impl Round {
         decider.lead(cx, plan, parent);
         None
     }
+}
+
+/// The state that a decider gets with this update or with none. A sole decider whose own step hangs goes by its checkers.
+fn outcome<'a>(
+    cx: &Context,
+    replica: &'a Replica,
+    (plan, parent): (&Plan, &'a Seal),
+    (checkers, leader): (&Checkers, Option<&'a RoundLeader>),
+    update: Option<Hash>,
+) -> Option<&'a Manifest> {
+    replica.outcome(parent, plan.id, update).or_else(|| {
+        let leader = leader.filter(|_| checkers.are_enough() && cx.is_step_overdue())?;
+        update.map_or(Some(&parent.state), |update| checkers.agreed(leader, update))
+    })
 }

@@ -134,9 +134,15 @@ pub(crate) struct Round {
 }
 
 impl Round {
-    /// `may_sit` must be false if this peer has been in the round before, since it has forgotten what it held and
-    /// promised.
-    pub fn new(cx: &Context, chain: &Chain, plan: Arc<Plan>, may_sit: bool, age: Duration) -> Self {
+    /// A peer that has been one of this round's deciders before may sit only with that same `decider`, which has its promises.
+    pub fn new(
+        cx: &Context,
+        chain: &Chain,
+        plan: Arc<Plan>,
+        may_sit: bool,
+        decider: Option<Decider>,
+        age: Duration,
+    ) -> Self {
         let (parent, vouchers) = (chain.tip().clone(), chain.last_update().map_or(&[][..], |update| &update.vouchers));
         let seat = plan.seat_of(cx.me.id).filter(|_| may_sit);
         let place = plan.deciders.iter().position(|&decider| Some(decider) == seat);
@@ -162,7 +168,7 @@ impl Round {
             group_leader: None,
             delegate: None,
             round_leader: None,
-            decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
+            decider: place.map(|place| decider.unwrap_or_else(|| Decider::new(cx.now, place, plan.deciders.len()))),
             checkers: Checkers::new(cx, &plan),
             push: Push::default(),
             preview: None,
@@ -197,6 +203,9 @@ impl Round {
         let restarts_for_voters =
             if is_same_epoch { left.past.restarts_for_voters + u32::from(was_for_voters) } else { 0 };
         self.past = Past { long_rounds, restarts, restarts_for_voters, ..left.past };
+        if !is_same_epoch {
+            self.past.dropouts.on_new_epoch();
+        }
         let schedule = left.timetable.next.filter(|_| !is_same_epoch).or(left.timetable.schedule);
         self.timetable = Timetable::new(cx.now, &cx.charter, &self.plan, schedule.filter(|_| self.ladder.is_some()));
         self.workload = left.workload.next_round();
@@ -210,6 +219,11 @@ impl Round {
         }
     }
 
+    /// What this peer has promised, as it leaves.
+    pub fn take_decider(&mut self) -> Option<Decider> {
+        self.decider.take()
+    }
+
     /// What this peer keeps to, as a stranger.
     pub fn own_ration(&self, cx: &Context) -> Ration {
         Ration { samples: self.rations[0], deal: Deal::new(&cx.charter, &self.parent, &self.plan) }
@@ -220,7 +234,15 @@ impl Round {
         let heads = self.working.map_or(self.plan.roster.0.len() as u32, |(_, heads)| heads);
         let lively = cx.now - self.alive_at() < LIVELY_FOR;
         let patience = STALLED_AFTER + 2 * cx.longest_head_of_line(self.leaders());
-        (cx.since(self.alive_at()) < patience).then_some(Turnout { heads, id: self.plan.id, lively })
+        // That time is for going down the line. With nobody left in it, another dialable member can begin a round at once.
+        let has_successor = || self.plan.dialable().any(|info| !cx.was_lost(info.contact.id));
+        let is_over = !lively && self.has_lost_deciders(cx) && has_successor();
+        (cx.since(self.alive_at()) < patience && !is_over).then_some(Turnout { heads, id: self.plan.id, lively })
+    }
+
+    /// Whether none of its deciders can be reached.
+    pub fn has_lost_deciders(&self, cx: &Context) -> bool {
+        self.plan.deciders.iter().all(|&seat| cx.was_lost(self.plan.contact(seat).id))
     }
 
     /// Whether it may close epochs. One whose members have all just started may only once an anchor names it, or enough
@@ -439,7 +461,7 @@ impl Round {
         };
         leader.advance(cx, &self.plan, self.member.follower.view, &word);
         if leader.followers().count() > 1 {
-            self.member.follower.claim(cx, &self.plan);
+            self.member.follower.claim(cx, &self.plan, |peer| leader.followers().all(|it| it.id != peer));
         }
     }
 
@@ -463,7 +485,7 @@ impl Round {
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);
         if leader.followers().count() > 1 {
-            delegate.follower.claim(cx, &self.plan);
+            delegate.follower.claim(cx, &self.plan, |peer| leader.followers().all(|it| it.id != peer));
         }
     }
 

@@ -48,7 +48,9 @@ impl Round {
             self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
         }
         let Some(delegate) = &mut self.delegate else { return };
+        let leader = delegate.follower.leader(plan).id;
         if let Some(reason) = delegate.follower.check(cx, plan, self.seat) {
+            self.past.dropouts.on_dropout(cx.now, leader.key);
             cx.note(Note::Demoted { second_round: true, reason });
             delegate.on_new_leader();
         }
@@ -115,7 +117,12 @@ impl Round {
     }
 
     pub(super) fn on_redirect(&mut self, cx: &mut Context, from: PeerId, key: Key, view: View) {
-        if self.keys().any(|follower| follower.key == key && follower.is_moved_by(&self.plan, from, view)) {
+        let followers = match key {
+            Key::Group(_) => self.group_leader.as_ref().map(|leader| leader.followers().count()),
+            Key::Swarm => self.round_leader.as_ref().map(|leader| leader.followers().count()),
+        };
+        let left_alone = followers.is_some_and(|count| count <= 1) && !self.stepped_down;
+        if self.keys().any(|follower| follower.key == key && follower.is_moved_by(&self.plan, from, view, left_alone)) {
             self.turn_to(cx, key, view);
         }
     }

@@ -2,7 +2,7 @@
 
 use super::Round;
 use crate::allreduce::leading::MAX_ENTRIES;
-use crate::allreduce::round_leader::{Draft, Dropouts};
+use crate::allreduce::round_leader::Draft;
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
 use crate::types::census::Standard;
@@ -46,7 +46,7 @@ impl Round {
                     self.mark = self.mark.max(notice.mark);
                     if self.delegate.is_none() {
                         (self.copies, self.mark) = (notice.copies, notice.mark);
-                        self.past.dropouts = Dropouts::as_told(cx.now, notice.orders.churn, notice.dropout);
+                        self.past.dropouts.hear(cx.now, notice.orders.churn, notice.dropout);
                     }
                 }
             }
@@ -61,7 +61,7 @@ impl Round {
                 {
                     self.working = brief.heads.map(|heads| (cx.now, heads)).or(self.working);
                     (self.copies, self.mark) = (brief.copies, brief.mark);
-                    self.past.dropouts = Dropouts::as_told(cx.now, brief.orders.churn, brief.dropout);
+                    self.past.dropouts.hear(cx.now, brief.orders.churn, brief.dropout);
                     delegate.on_brief(cx.now, plan, self.seat, brief);
                 }
             }

@@ -329,7 +329,10 @@ impl Checkpoints {
                 exchange.want_state(cx, &fetch.seal, true);
                 // With no quorum nothing newer will be saved. A peer with a seat among three must still keep up.
                 let has_duties = self.holder(cx.me.id).is_some() && !self.is_short_of_holders();
-                if is_anchored(cx, &name) && cx.anchors.age(cx.now).is_none() && !has_duties {
+                if cx.one_state && replica.replays_through(rank) {
+                    // That brings the same state for half the bytes at most, and a copy would take the link from it.
+                    exchange.skip(cx, root, 0..fetch.seal.state.0.len() as u32);
+                } else if is_anchored(cx, &name) && cx.anchors.age(cx.now).is_none() && !has_duties {
                     exchange.put_first(root);
                 }
                 if cx.one_state {

@@ -296,17 +296,49 @@ fn is_part_of_a_sum(letter: &Letter) -> bool {
     matches!(letter.message, Message::Chunk(..)) && json!(letter.message)["Chunk"][1]["Part"]["level"] == "Swarm"
 }
 
-#[test]
-#[should_panic(expected = "known issue HANG 2")]
-fn the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends() {
-    let mut swarm = Swarm::new(0);
+/// Four peers, of whom the last three reach only the first.
+fn around_one_server(seed: u64) -> Swarm {
+    let mut swarm = Swarm::new(seed);
     (1..4).for_each(|peer| swarm.hide(peer));
     swarm.tamper = Box::new(|sent| Some(sent).filter(|it| it.from == 0 || it.to == 0));
     assert!(swarm.closes(3, RECOVERY));
-    swarm.meddle = Box::new(|peer, work| {
-        (peer == 0 && matches!(work, Work::Step { .. } | Work::Rehearse { .. })).then_some(Mishap::Takes(Duration::MAX))
-    });
-    assert!(seals(&mut swarm, 3, RECOVERY), "known issue HANG 2: only a dialable peer can decide");
+    swarm
+}
+
+#[test]
+fn the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends() {
+    for seed in 0..4 {
+        let mut swarm = around_one_server(seed);
+        swarm.meddle = Box::new(|peer, work| {
+            let is_step = matches!(work, Work::Step { .. } | Work::Rehearse { .. });
+            (peer == 0 && is_step).then_some(Mishap::Takes(Duration::MAX))
+        });
+        assert!(seals(&mut swarm, 3, RECOVERY), "seed {seed}: only a dialable peer can decide");
+        assert!(seals(&mut swarm, 200, 4 * RECOVERY), "seed {seed}: the swarm stops again");
+        let newest = swarm.seals.values().map(|seal| seal.closed).max().unwrap();
+        for peer in 1..4 {
+            let snapshot = swarm.peer(peer).snapshot();
+            assert!(swarm.is_seated(peer) && snapshot.tip.closed + 1 >= newest, "seed {seed}: {peer} is left out");
+            assert!(snapshot.assurance.saved.is_some_and(|it| it.rank.closed > 150), "seed {seed}: saving has stopped");
+        }
+    }
+}
+
+/// The restarted peer hears of no vote, so it never answers, and takes no part of a sum.
+#[test]
+fn epochs_close_beside_a_sole_dialable_peer_that_has_restarted_and_has_yet_to_answer() {
+    for seed in 0..4 {
+        let mut swarm = around_one_server(seed);
+        swarm.tamper = Box::new(|sent| {
+            Some(sent).filter(|it| (it.from == 0 || it.to == 0) && !matches!(it.message, Message::Anchoring(_)))
+        });
+        swarm.reboot(0);
+        let has_all = |swarm: &Swarm| {
+            swarm.seals.values().filter(|seal| seal.update.is_some() && seal.roster.0.len() == 4).count()
+        };
+        let goal = has_all(&swarm) + 3;
+        assert!(swarm.run(RECOVERY, |swarm| has_all(swarm) >= goal, |_, _| {}), "seed {seed}");
+    }
 }
 
 /// Whether epochs close beside a leader that tells the others that there is no forecast, and that all is well.

@@ -400,3 +400,20 @@ fn a_quota_and_a_stall_let_their_peer_off_until_the_last_of_them_ends() {
         }
     }
 }
+
+#[test]
+fn a_swarm_at_rest_has_the_time_that_its_donors_need_for_a_state_and_no_more() {
+    let waits_until = |end_s: u32, up_mbit| {
+        let mut script = clean();
+        script.sealed("a0").state_bytes = Some(100_000_000);
+        ALL.iter().for_each(|peer| restart(&mut script, 39.0, peer, Exit::Kill));
+        let link = Entry::Link { up_mbit, down_mbit: None, latency_ms: 0.0, reachable: true, bootstrap: true };
+        script.all(41.0, ALL, link);
+        script.add(42.0, "r", Entry::Doing { activity: Activity::CatchingUp, on: true });
+        script.add(42.0, "p", Entry::Waiting { wait: Some(crate::record::Wait::Voters) });
+        (43..end_s).for_each(|t| script.add(t.into(), "p", Entry::Decider { on: true }));
+        check(&script.record()).is_empty()
+    };
+    assert_eq!([waits_until(195, Some(4.0)), waits_until(205, Some(4.0))], [true, false]);
+    assert_eq!([waits_until(100, Some(8.0)), waits_until(110, Some(8.0))], [true, false]);
+}

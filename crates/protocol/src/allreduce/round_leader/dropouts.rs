@@ -17,7 +17,7 @@ use crate::wire::message::Churn;
 
 /// Owners that go at one moment are missed up to a heartbeat apart. Dropouts within twice that are one setback.
 const ONE_SETBACK: Duration = HEARTBEAT.saturating_mul(2);
-/// Churn is high once a round has had so many setbacks. Until then it is cheaper to redo only what was lost.
+/// Churn is high once an epoch has had so many setbacks. Until then it is cheaper to redo only what was lost.
 const SETBACKS_FOR_HIGH: u32 = 3;
 /// Few owners are slow, and keepers that are dismissed lose their states. So that takes this many (journal/uneven-swarms.md).
 const SETBACKS_FOR_FEW: u32 = 5;
@@ -36,13 +36,20 @@ pub(crate) struct Dropouts {
     pub churn: Churn,
     /// Who last dropped out, and when.
     last: Option<(PeerKey, Time)>,
-    /// How often some have under this leader, in this round.
+    /// How often some have in this epoch, under whichever leaders.
     setbacks: u32,
 }
 
 impl Dropouts {
-    pub fn as_told(now: Time, churn: Churn, last: Option<(PeerKey, Millis)>) -> Self {
-        Self { churn, last: last.map(|(peer, ago)| (peer, now - ago.get())), setbacks: 0 }
+    /// Takes a leader's word. It counts the setbacks too, since leaders drop out as often as owners do.
+    pub fn hear(&mut self, now: Time, churn: Churn, last: Option<(PeerKey, Millis)>) {
+        let last = last.map(|(peer, ago)| (peer, now - ago.get()));
+        last.into_iter().for_each(|(peer, at)| self.on_dropout(at, peer));
+        (self.churn, self.last) = (churn, last);
+    }
+
+    pub fn on_new_epoch(&mut self) {
+        self.setbacks = 0;
     }
 
     /// Who last dropped out and how long ago, if that still matters.
@@ -50,7 +57,7 @@ impl Dropouts {
         self.last.filter(|&(_, at)| now - at <= CALM_AFTER).map(|(peer, at)| (peer, (now - at).into()))
     }
 
-    /// One who could own in the second round has gone. One that keeps going counts once, since it is only replaced.
+    /// The round's leader, or one who could own in the second round, has gone. One that keeps going counts once, since it is only replaced.
     pub fn on_dropout(&mut self, now: Time, peer: PeerKey) {
         if self.last.is_some_and(|(last, at)| last == peer || now - at < ONE_SETBACK) {
             return;
@@ -115,7 +122,7 @@ mod tests {
     use crate::fixtures::{context, peer, roster};
 
     #[test]
-    fn churn_is_high_after_three_dropouts_that_are_not_together_and_are_in_one_round() {
+    fn churn_is_high_after_three_dropouts_that_are_not_together_and_are_in_one_epoch() {
         let after = |mut dropouts: Dropouts, times: &[u64]| {
             times.iter().zip(0..).for_each(|(&at, nth)| dropouts.on_dropout(Time(ms(at)), PeerKey([nth; 32])));
             dropouts
@@ -123,8 +130,22 @@ mod tests {
         let churn = |times| after(Dropouts::default(), times).churn;
         assert_eq!([churn(&[0, 5000, 10_000]), churn(&[0, 1000, 2000, 3000, 4000])], [Churn::High; 2]);
         assert_eq!([churn(&[0, 5000]), churn(&[0, 300, 600, 1200, 1900, 5000])], [Churn::Low; 2]);
-        let (first, now) = (after(Dropouts::default(), &[0, 5000]), Time(ms(6000)));
-        assert_eq!(after(Dropouts::as_told(now, first.churn, first.recent(now)), &[10_000]).churn, Churn::Low);
+        let mut first = after(Dropouts::default(), &[0, 5000]);
+        first.on_new_epoch();
+        assert_eq!(after(first, &[10_000]).churn, Churn::Low);
+    }
+
+    #[test]
+    fn the_next_leader_goes_on_counting_and_counts_nothing_twice() {
+        let (mut leader, mut heir) = (Dropouts::default(), Dropouts::default());
+        for second in 0..9 {
+            let now = Time(ms(1000 * second));
+            leader.on_dropout(now, PeerKey([(second / 5) as u8; 32]));
+            heir.hear(now, leader.churn, leader.recent(now));
+        }
+        assert_eq!((heir.setbacks, heir.churn), (2, Churn::Low));
+        heir.on_dropout(Time(ms(10_000)), PeerKey([9; 32]));
+        assert_eq!(heir.churn, Churn::High);
     }
 
     #[test]

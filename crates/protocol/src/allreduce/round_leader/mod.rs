@@ -346,7 +346,8 @@ impl RoundLeader {
         let mut candidates: Vec<_> = self.candidates(cx, plan).iter().filter_map(candidate).collect();
         if candidates.is_empty() {
             let able = self.entries.0.values().filter(|entry| entry.may_own).map(|entry| (entry.seat, &entry.info));
-            candidates.extend(self.tenure.stand_in(cx, able));
+            let is_unable = self.entries.0.get(&cx.me.id).is_some_and(|own| !own.may_own);
+            candidates.extend(self.tenure.stand_in(cx, is_unable, able));
         }
         let failings = match keepers {
             Some(keepers) => self
@@ -577,13 +578,12 @@ impl RoundLeader {
         self.sum.reducer.set().is_some()
     }
 
-    /// The groups' proposers and the deciders.
+    /// The groups' proposers and the deciders, and the owners whose proposer has gone and cannot tell them.
     pub fn relays(&self, plan: &Plan) -> impl Iterator<Item = Contact> {
-        let deciders = plan.decider_ids();
+        let mut told = plan.decider_ids();
+        told.extend(self.register.orphans(|peer| self.entries.0.get(&peer).is_some_and(|it| it.group.is_some())));
         let entries = self.entries.0.iter();
-        entries
-            .filter(move |(peer, entry)| entry.group.is_some() || deciders.contains(peer))
-            .map(|(&peer, _)| peer.into())
+        entries.filter(move |(peer, entry)| entry.group.is_some() || told.contains(peer)).map(|(&peer, _)| peer.into())
     }
 
     pub fn followers(&self) -> impl Iterator<Item = Contact> {
