@@ -869,16 +869,18 @@ Another model, which wrote none of them, has since read those mends (8c1ff4c9 an
 
 | test | change | as strict? |
 | --- | --- | --- |
-| The checker, beside a pinned steward | Three of four voters who have lost their vote files are a lost quorum, as they are for the protocol. Before, it demanded that they go on | **Looser** in that one state, which now calls for `recover`. The swarm must still recover after that. [HANG 1760](bugs/hang-1760-four-storms-in-tiny-swarms.md) says why the protocol was not changed. Not yet checked by anybody else |
+| The checker, beside a pinned steward | Three of four voters who have lost their vote files are a lost quorum, as they are for the protocol. Before, it demanded that they go on | **Looser** in that one state, which now calls for `recover`. The swarm must still recover after that. [HANG 1760](bugs/hang-1760-four-storms-in-tiny-swarms.md) says why the protocol was not changed. Another model read it and **accepts** it: `Voters::suffice` had that rule before, and the checker now has the same |
 | The expected failures of HANG 1760 and LATE 1762 | The same cases must pass, in their own version and in the newest | Stricter |
 | LATE 1660's expected failure | It must fail by a wait that the stranger names, where it failed by a silent one | Stricter |
 
 ## Since 6e012453
 
+The verdicts are by a model that wrote none of these changes. It read the diffs, and ran none of the tests.
+
 | test | change | verdict |
 | --- | --- | --- |
-| `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | |
-| Two expected failures of LATE 19 | They pass, with the same programs and conditions | |
-| Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | |
-| The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | |
-| `churn_is_high_after_three_dropouts…` | The count now begins again with each epoch, where it did with each leader. The test's last line follows that, and a new test has the change of leader | |
+| `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | As strict. It can fail if midnight UTC passes while it runs |
+| Two expected failures of LATE 19 | They pass, with the same programs and conditions | Stricter |
+| Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | Stricter |
+| The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | **Looser, and accepted:** the promise excepts such links, and the allowance ends with one state's time. But it also lets off a peer that needs only a few updates, and the others in its reach |
+| `churn_is_high_after_three_dropouts…` | The count now begins again with each epoch, where it did with each leader. The test's last line follows that, and a new test has the change of leader | As strict for the new rule |
