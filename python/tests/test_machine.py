@@ -1,5 +1,6 @@
 """`train` finds the card and the memory that it can really use. Stand-ins play the cards."""
 
+import sys
 from types import SimpleNamespace
 
 import pytest
@@ -69,6 +70,18 @@ def test_the_limit_of_any_cgroup_above_the_process_counts(tmp_path, monkeypatch,
     monkeypatch.setattr(machine, "_OWN_CGROUPS", tmp_path / "own")
     monkeypatch.setattr(machine, "_CGROUPS", tmp_path)
     monkeypatch.setattr(machine.psutil.Process, "memory_info", lambda _: SimpleNamespace(rss=1_000_000))
+    assert machine.free_bytes(torch.device("cpu")) == 2_000_000
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems do not enforce them")
+@pytest.mark.parametrize(("limit", "used"), [("RLIMIT_DATA", "data"), ("RLIMIT_AS", "vms")])
+def test_so_does_a_limit_that_ulimit_has_set(monkeypatch, limit, used):
+    def rlimit(_, kind):
+        return (3_000_000 if kind == getattr(machine.psutil, limit) else machine.psutil.RLIM_INFINITY,) * 2
+
+    memory = SimpleNamespace(**{"rss": 1, "data": 1, "vms": 1, used: 1_000_000})
+    monkeypatch.setattr(machine.psutil.Process, "rlimit", rlimit)
+    monkeypatch.setattr(machine.psutil.Process, "memory_info", lambda _: memory)
     assert machine.free_bytes(torch.device("cpu")) == 2_000_000
 
 

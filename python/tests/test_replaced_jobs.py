@@ -197,6 +197,7 @@ def test_a_model_is_trained_from_its_new_sources_when_the_old_ones_are_gone(offi
     assert "cannot become one" in attempt(*amend, "--script=loop.py").stderr
     assert "must begin with https://" in attempt(*amend, "--sources=s3://bucket").stderr
     command(*amend, "--sources", materials / "moved")
+    assert f" are {materials}/moved" in command(*amend)
     words = [office.invite("ada", first.address), "--yes", "--max-monthly=none", "--batch-size=4", "--until-epoch=5"]
     done = subprocess.run(
         [COMMAND, "train", *words, f"--dir={materials}/ada", *ON_LOOPBACK],

@@ -34,12 +34,13 @@ pub struct Command {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let founded = init(&self.file, &self.dir, &self.peers, || rendezvous::is_wanted(&self.peers), group::describe)?;
-        let mut out = io::stdout().lock();
+        let mut out = Vec::new();
         describe(&mut out, &founded)?;
         costs::describe(&mut out, &founded.charter, &founded.volunteers, founded.is_fine_tuning)?;
         group::advise(&mut out, founded.group)?;
         trusted::advise(&mut out, &founded.charter, &founded.volunteers)?;
         advise(&mut out, &founded, &self.dir, self.peers.first())?;
+        crate::print(out)?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -2,6 +2,7 @@
 
 import gc
 import re
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
@@ -93,7 +94,17 @@ def free_bytes(device: torch.device) -> int:
             if device.type != "xpu":
                 raise
     used = psutil.Process().memory_info().rss
-    return int(min([psutil.virtual_memory().available, *(limit - used for limit in _memory_limits())]))
+    left = [limit - used for limit in _memory_limits()]
+    return int(min([psutil.virtual_memory().available, *left, *_left_under_ulimits()]))
+
+
+def _left_under_ulimits() -> Iterator[int]:
+    """Clusters set those. They count what is mapped, whether or not it is resident."""
+    if sys.platform == "linux":
+        process = psutil.Process()
+        for kind, mapped in (psutil.RLIMIT_DATA, "data"), (psutil.RLIMIT_AS, "vms"):
+            if (limit := process.rlimit(kind)[0]) != psutil.RLIM_INFINITY:
+                yield limit - getattr(process.memory_info(), mapped)
 
 
 def _memory_limits() -> Iterator[int]:

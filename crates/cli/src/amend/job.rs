@@ -141,7 +141,11 @@ pub fn needs(visit: &mut Visit, head: &Seal, is_upgrade: bool) -> Result<Vec<Str
     let mut is_known = settings.job.is_none();
     for digest in head.course().amendments().jobs_from(head.epoch.next()) {
         match visit.job_text(digest, ASKING_PATIENCE)? {
-            Some(text) => (job, is_known) = (job.with(&text), true),
+            Some(text) => {
+                let places = Vec::from_iter(text.0.lines()).join(", ");
+                lines.extend(job.has_sources().then(|| format!("the sources {digest:.8} are {places}")));
+                (job, is_known) = (job.with(&text), true);
+            }
             None => lines.push(format!(
                 "NO PEER IN REACH HAS THE JOB'S TEXT {digest:.8}, which volunteers need: give that --script, --sources or --add-data again."
             )),

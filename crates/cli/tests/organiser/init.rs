@@ -152,3 +152,10 @@ fn init_advises_a_claim_after_the_start_for_windows() {
     let (_, after_start) = said.split_once("swarmstep join").unwrap();
     assert!(after_start.contains("On Windows, claim it again after each start, while it runs"), "{said}");
 }
+
+#[test]
+fn init_succeeds_though_nobody_reads_what_it_says() {
+    let (run, (_, writer)) =
+        (Run::describe(RECIPE), std::io::pipe().map(|(reader, writer)| (drop(reader), writer)).unwrap());
+    assert!(run.command("init run.toml --dir office").stdout(writer).status().unwrap().success());
+}
