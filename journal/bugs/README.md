@@ -48,6 +48,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 550](lost-550-leaver-stores-nothing.md) | a holder with room for only one more state stores nothing as it leaves | fixed |
 | [LOST 690](lost-690-order-forgets-older-checkpoints.md) | after a rollback by seal, the holders deleted the checkpoints before it | fixed |
 | [LOST 722](lost-722-new-folders-are-not-synced.md) | a power cut could take the folders that five commands make | fixed |
+| [LOST 1861](lost-1861-copy-from-a-forked-log.md) | a peer deleted its copy of a checkpoint that the other side of a forked log had saved | fixed |
 
 ## Wrong answers
 
@@ -467,6 +468,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
 | [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms left a swarm of five or fewer waiting | fixed |
 | [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | fixed |
+| [LATE 1860](late-1860-holder-returns-as-the-voters-give-up.md) | a holder that returns just as the voters give it up costs 25 s, and its epochs | **open** |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute | **narrowed** |
 | [HANG 1900](hang-1900-steward-from-a-backup.md) | a small run stops if its first peer comes back from a backup | **open** |
 | [LATE 1901](late-1901-a-short-pass-repeats-rows.md) | a short pass repeats a little more than the guide says | **open** |

@@ -389,3 +389,14 @@ fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
 fn the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied() {
     crate::pinned::replay(&[97_000_782]);
 }
+
+#[test]
+fn a_peer_keeps_a_checkpoint_that_it_has_fetched_from_the_other_side_of_a_forked_log() {
+    crate::pinned::replay(&[110_003_888]);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 1860")]
+fn a_holder_that_returns_just_as_the_voters_give_it_up_keeps_its_epochs() {
+    play_known_case("LATE 1860", 110_003_346, "was back in time");
+}

@@ -13,7 +13,7 @@ pub(crate) enum Record {
     /// No anchor or lock is known to have named it, and there has been no order since it was sealed or stored.
     Unnamed {
         era: u64,
-        /// Whether this peer has been in a round with a quorum, on a seal that descends from it.
+        /// Whether this peer has been in a round with a quorum, on a seal that descends from it, or has met a forked log.
         had_quorum: bool,
     },
     /// An anchor or a lock has named it, or voters whom an order has overruled may have, or those of another log.

@@ -465,6 +465,7 @@ impl Peer {
         self.checkpoints.lent = self.lender.lent().collect();
         self.checkpoints.proposed_floor = self.anchoring.proposed_floor();
         self.checkpoints.cannot_vote = self.anchoring.is_out_of_order(cx);
+        self.checkpoints.has_conflict = self.has_conflict;
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         Detours::advance(cx, plan, tip.closed);

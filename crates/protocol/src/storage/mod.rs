@@ -127,6 +127,8 @@ pub(crate) struct Checkpoints {
     pub is_in_touch: bool,
     /// Whether its vote file has long been unwritable.
     pub cannot_vote: bool,
+    /// Whether it has met another log of anchors since its last anchor.
+    pub has_conflict: bool,
 }
 
 impl Checkpoints {

@@ -133,7 +133,11 @@ impl Checkpoints {
             let is_new = matches!(condition, Condition::Writing(_)) || !checkpoint;
             let first = if is_new { Record::first(seal, &cx.anchors, false) } else { Record::MaybeSaved };
             let old = before.get(&seal.hash()).copied().unwrap_or(first);
-            let new = old.next(seal, &cx.anchors, outlook);
+            let new = match old.next(seal, &cx.anchors, outlook) {
+                // The other log has had a quorum, and any state may have come from its peers.
+                Record::Unnamed { era, .. } if self.has_conflict => Record::Unnamed { era, had_quorum: true },
+                new => new,
+            };
             if new == Record::SetAside && old != new {
                 cx.note(Note::SetAside { epoch: seal.epoch, state: seal.state_root() });
             }
