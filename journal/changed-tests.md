@@ -883,4 +883,5 @@ The verdicts are by a model that wrote none of these changes. It read the diffs,
 | Two expected failures of LATE 19 | They pass, with the same programs and conditions | Stricter |
 | Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | Stricter |
 | The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | **Looser, and accepted:** the promise excepts such links, and the allowance ends with one state's time. But it also lets off a peer that needs only a few updates, and the others in its reach |
+| LATE 16's expected failure, and LATE 1762's | Both pass, with the same plays. LATE 16 has a new one, for the swarm in which it still shows | |
 | `churn_is_high_after_three_dropouts…` | The count now begins again with each epoch, where it did with each leader. The test's last line follows that, and a new test has the change of leader | As strict for the new rule |

@@ -36,8 +36,9 @@ A tester went from three peers to two and back twelve times, on real processes. 
 ## What is left
 
 The second cause, for which no fix was tried. No voter signs for a state that it has not reached, so the save waits for the links. The first remains where fewer than three peers can be dialled, since a round then has one decider. Go by `saved`.
-The expected failure is `two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute`, in `crates/lab/tests/round_endings.rs`.
+`two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute` was the expected failure. Since the fast peers [keep their roles](late-08-fast-host-gives-up.md#two-fast-peers-among-slow-ones), all its 27 plays pass.
 
-A reviewer also saw late saves where all links are alike, at 1096be3: eight peers of whom three can be dialled, with 40 MB on uplinks of 8 Mbit/s and no faults, had one on each of four seeds. Those were not traced.
+A reviewer also saw late saves where all links are alike, at 1096be3: eight peers of whom three can be dialled, with 40 MB on uplinks of 8 Mbit/s and no faults, had one on each of four seeds. Those were not traced, but five updates take 67 s of those three uplinks.
+That still shows, and is the expected failure now: `a_checkpoint_is_saved_within_a_minute_though_its_update_spreads_for_longer`, in `crates/lab/tests/round_endings.rs`.
 Since the fix of [LATE 13](late-13-swamped-downlinks.md), six peers on 2 Mbit/s save, but late in about a third of the plays. In the one that was traced, five had the state 26 s after the seal, and it was saved after 111 s.
 An anchor takes four trips between the leader and the voters, and each waited about 10 s behind chunks. The voters twice went over to the next leader meanwhile, probably because the anchor was overdue. No fix was tried.

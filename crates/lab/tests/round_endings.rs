@@ -187,9 +187,25 @@ fn no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks() {
     }
 }
 
-/// Few checkpoints are late, so this plays until it finds one.
+/// The three dialable uplinks need over a minute to give the five others an update.
 #[test]
 #[should_panic(expected = "known issue LATE 16")]
+fn a_checkpoint_is_saved_within_a_minute_though_its_update_spreads_for_longer() {
+    let link = "samples_per_s = 3, up_mbit = 8, down_mbit = 100, latency_ms = 20";
+    for seed in 1..=4 {
+        let text = format!(
+            "seed = {seed}
+            duration_s = 300
+            run = {{ target_samples = 800, padding_mb = 40, checkpoint_every = 2 }}
+            class = [{{ name = 'a', count = 3, {link} }}, {{ name = 'n', count = 5, reachable = false, {link} }}]"
+        );
+        let report = play_with_no_fault_but_late_saves(&text).report;
+        assert!(report.violations.is_empty(), "known issue LATE 16: seed {seed}: {report}");
+    }
+}
+
+/// Few checkpoints were late, so this plays many.
+#[test]
 fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
     let first = [(2, 450), (7, 1400), (9, 2400), (10, 2400), (8, 2400), (1, 2400), (3, 2400), (4, 2400)];
     for (seed, duration_s) in first.into_iter().chain((11..30).map(|seed| (seed, 2400))) {
@@ -202,7 +218,7 @@ fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
                      {{ name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }}]"
         );
         let report = play_with_no_fault_but_late_saves(&text).report;
-        assert!(report.violations.is_empty(), "known issue LATE 16: seed {seed}: {report}");
+        assert!(report.violations.is_empty(), "seed {seed}: {report}");
     }
 }
 
