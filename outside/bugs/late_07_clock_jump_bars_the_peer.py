@@ -19,8 +19,10 @@ with Run(2, values=100_000) as run:
     time.sleep(3)
     run.shift_clocks(1)
     run.kill(1, how=signal.SIGTERM)
-    capped = run.helper(1, "--max-monthly", "10MB")
-    until(lambda: capped.poll() is not None, 120, "the cap to be reached")
+    # On its month's last day a peer may move all of its cap.
+    run.helper(1, "--max-monthly", "10MB", "--month-starts", time.gmtime(time.time() + DAY).tm_mday)
+    until(lambda: "has moved the 10.0 MB" in run.log(1), 120, "the cap to be reached")
+    run.kill(1, how=signal.SIGTERM)
     say(time.strftime("on %Y-%m-%d it says:"), run.log(1).splitlines()[-1])
     run.shift_clocks(1, wall=62 * DAY)
     later = run.helper(1)
