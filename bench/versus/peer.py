@@ -34,7 +34,7 @@ def main() -> None:
     batch_number, spare_s = 0, place.batch / place.samples_per_s - batch_seconds(model, place.batch)
 
     def loss(inputs: torch.Tensor) -> torch.Tensor:
-        """It is as slow as the scenario's machine, also when swarmstep calls it to check it."""
+        """It is as slow as the scenario's machine."""
         time.sleep(max(0.0, spare_s) * len(inputs) / place.batch)
         return model.loss(place.index, batch_number, inputs)
 

@@ -1,4 +1,7 @@
-"""Joins a swarmstep run, with every setting at its default but the codec: like hivemind, it sends f32."""
+"""Joins a swarmstep run. Like hivemind it sends f32, and does not check the loss function. All else is the default.
+
+The first checks would hold up the slowest peer's start by minutes, and no later one would be due in a trial's time.
+"""
 
 import subprocess
 import sys
@@ -31,7 +34,8 @@ def found(model: Model, place: Place, address: str) -> None:
     swarmstep.save_weights(model, folder / "first.safetensors")
     (folder / "run.toml").write_text(
         f'name = "versus"\nweights = "first.safetensors"\ntarget_samples = {place.target_samples}\n'
-        f'codec = "f32"\nstaleness = {int(place.overlap)}\n[optimizer]\nkind = "sgd"\nlr = {LEARNING_RATE}\n'
+        f'codec = "f32"\nloss_tolerance = 1\nstaleness = {int(place.overlap)}\n'
+        f'[optimizer]\nkind = "sgd"\nlr = {LEARNING_RATE}\n'
     )
     for words in [
         ["init", folder / "run.toml", "--peer", address],
