@@ -52,6 +52,8 @@ pub(super) struct Desk {
     pub shunned: Option<RoundId>,
     /// The highest term that it has seen.
     term: u32,
+    /// Its last group's leader, if another peer was first with the news, and its own tip before that.
+    forestalled: Option<(PeerId, Rank)>,
 }
 
 impl Peer {
@@ -148,6 +150,11 @@ impl Peer {
             if !papers.pass_to.is_empty() {
                 self.relay(self.papers(before), papers.pass_to);
             }
+        } else if let Some((_, before)) = self.desk.forestalled.take_if(|(leader, _)| *leader == from)
+            && papers.tip == tip.hash()
+        {
+            // A strong member has the news from the round's leader too, and its group's leader still counts on it.
+            self.relay(self.papers(before), papers.pass_to);
         }
         if moved && asked {
             self.missed_seals.donor = Some(from.into());
@@ -249,6 +256,7 @@ impl Peer {
                 self.tell_waiting();
             }
         }
+        self.desk.forestalled = left.as_ref().map(|round| (round.leader(), before)).filter(|(it, _)| *it != informer);
         let mut told = BTreeSet::from([informer, self.cx.me.id]);
         let followers =
             left.iter().flat_map(Round::followers).map(|follower| follower.id).filter(|&id| told.insert(id));

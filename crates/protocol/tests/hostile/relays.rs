@@ -67,3 +67,22 @@ fn true_news_is_passed_on_once_to_each_receiver_and_to_no_more_than_the_uplink_b
         assert!(swarm.closes(2, RECOVERY));
     }
 }
+
+#[test]
+fn a_relay_that_has_the_news_already_still_passes_it_on_for_its_groups_leader_and_only_once() {
+    let (mut swarm, mut leaders) = (settled(0), [None; PEERS]);
+    strike(&mut swarm, |swarm, sent| {
+        if json!(sent.message)["Round"][1]["Notice"].is_object() {
+            leaders[sent.to] = Some(sent.from);
+        }
+        let Message::Papers(papers) = &sent.message else { return None };
+        let is_news = !papers.seals.is_empty() && papers.tip != swarm.peer(sent.to).snapshot().tip.hash();
+        (is_news && leaders[sent.to] == Some(sent.from)).then_some(())?;
+        swarm.inject(Letter { from: STRANGER, ..sent.clone() });
+        let asked = edited(sent, "/Papers/pass_to", |list| *list = strangers(3))?;
+        let copies = [STRANGER, sent.from, sent.from].map(|from| passed_on(swarm, Letter { from, ..asked.clone() }));
+        assert_eq!(copies, [0, 3, 0]);
+        Some(())
+    });
+    assert!(swarm.closes(2, RECOVERY));
+}
