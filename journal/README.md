@@ -124,6 +124,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [honest-forecasts](honest-forecasts.md) | where uneven swarms lost their compute: top-ups that repeat, and forecasts that counted on idle peers |
 | [one-planner](one-planner.md) | planning who uploads what in an epoch, and probing in long ones |
 | [sharing-the-sums](sharing-the-sums.md) | what made real epochs slow, chunks by capacity, larger groups, and the deciders' early step |
+| [late-uploads-and-late-seals](late-uploads-and-late-seals.md) | seals that relays dropped, sums that leave late uploads out, newcomers' claims by need, and planning again |
 | [wavefront](wavefront.md) | sums, steps and spreading chunk by chunk, and the simulator's charges for headers and arithmetic |
 | [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |
 | [capacity-with-adamw](capacity-with-adamw.md) | what 400M parameters cost when every replica runs the optimizer |

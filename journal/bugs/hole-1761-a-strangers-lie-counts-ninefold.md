@@ -16,3 +16,4 @@ Not traced.
 ## Test
 
 `no_strangers_lie_counts_as_more_than_eight_honest_peers`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+It plays the swarm and the faults of storm 93,001,167 with the seed 101,000,010. Two of sixteen such seeds show the bug.

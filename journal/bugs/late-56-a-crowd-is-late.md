@@ -31,3 +31,6 @@ With Muon a download now [takes under 1.25 times what the links allow](../newcom
 
 Newcomers shared only a large state. So behind a founder who needs 67 s for one copy of a small one, each fetched its own, and none of seven was in step after 180 s on real peers
 (`python -m outside --case punched-storm --optimizer muon --seed 14620`). They now share any state that takes their donor over 3 s. Six simulated ones need 63 s, and needed over 260. The real case was not played again.
+
+`scenarios/uneven/friends.toml` now keeps the promise, since [scarce donors serve a fast uplink first](../late-uploads-and-late-seals.md). `early-riser` does so only if enough holes can be punched.
+On the three seeds whose chunks were counted, every donor in reach gave it 92% of its uplink, and those uplinks together need 56 to 68 s for the state.

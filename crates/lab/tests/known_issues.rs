@@ -382,7 +382,7 @@ fn a_warrant_ends_the_wait_for_a_claim_of_a_next_voter_who_cannot_sign_it() {
 #[test]
 #[should_panic(expected = "known issue HOLE 1761")]
 fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
-    play_known_case("HOLE 1761", 93_001_167, "a lie that counts as");
+    play_known_case("HOLE 1761", 101_000_010, "a lie that counts as");
 }
 
 #[test]

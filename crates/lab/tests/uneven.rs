@@ -165,3 +165,9 @@ fn one_epochs_second_uploads_do_not_cause_the_next_ones() {
     }
     assert!(report.passed() && (1..=2).contains(&repeated_in.len()), "{repeated_in:?}: {report}");
 }
+
+#[test]
+fn a_friend_with_fibre_who_comes_back_last_is_served_first_and_feeds_the_others() {
+    let Played { report, .. } = played(include_str!("../../../scenarios/uneven/friends.toml"));
+    assert!(report.passed() && report.catch_up_s.count == 4, "{report}");
+}

@@ -28,7 +28,7 @@ use crate::types::plan::Plan;
 use crate::types::progress::{Curve, FIRST_HORIZON, Outlook, Pace};
 use crate::types::receipt::{Receipt, ReceiptError, Set, Terms};
 use crate::types::roster::PeerInfo;
-use crate::types::schedule::{Means, Schedule};
+use crate::types::schedule::{Arrival, Means, Patience, Schedule};
 use crate::types::time::{Time, ms};
 use crate::types::timing::SILENCE;
 use crate::wire::message::{
@@ -88,6 +88,9 @@ pub(crate) struct Word<'a> {
     pub outlook: Outlook,
     pub next_outlook: Outlook,
     pub next_schedule: Option<Schedule>,
+    /// See [`RoundMessage::Revised`].
+    pub revised: Option<Schedule>,
+    pub patience: Option<Patience>,
     /// In a swarm of several groups.
     pub standard: Option<&'a Standard>,
     pub median_norm: Option<MedianNorm>,
@@ -297,7 +300,7 @@ impl GroupLeader {
         }
         let seated = self.entries.iter().filter(|(_, entry)| entry.seat.is_some());
         self.outliers.judge(cx, seated.map(|(peer, entry)| (peer.key, entry.check_in.entry.norms.past)), word);
-        self.reduce(cx, word.ask, word.dropouts.churn);
+        self.reduce(cx, word);
         self.notify(cx, plan, view, word);
     }
 
@@ -325,7 +328,8 @@ impl GroupLeader {
     }
 
     /// Names what is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
-    fn reduce(&mut self, cx: &mut Context, ask: &Ask, churn: Churn) {
+    fn reduce(&mut self, cx: &mut Context, word: &Word) {
+        let (ask, churn) = (word.ask, word.dropouts.churn);
         self.excluded.clone_from(&ask.exclude);
         self.excluded.extend(self.outliers.contributions());
         let may_name = |id: &Hash| !self.excluded.contains(id) && self.reducer.may_name(*id);
@@ -355,7 +359,8 @@ impl GroupLeader {
         let wanted = ask.samples.min(cx.charter.target);
         if named < wanted && named < self.samples_in(&self.complete) && !is_recent {
             self.named_at = cx.now;
-            self.reducer.name(Some(Set { inputs: self.with_yardsticks(self.without_surplus(wanted)), divisor: None }));
+            let inputs = self.without_surplus(self.worth_waiting_for(cx, word.patience, wanted), wanted);
+            self.reducer.name(Some(Set { inputs: self.with_yardsticks(inputs), divisor: None }));
         }
         let set = self.reducer.set().map(Set::id);
         self.receipt.take_if(|(_, receipt)| receipt.vouchers.first().map(|voucher| voucher.set) != set);
@@ -369,8 +374,21 @@ impl GroupLeader {
         }
     }
 
-    /// The complete contributions, less those that are not needed. Top-ups go first, and others as their ids fall.
-    fn without_surplus(&self, wanted: Samples) -> Vec<Hash> {
+    /// The complete contributions, less those whose uploads would end too late for what they add.
+    fn worth_waiting_for(&self, cx: &Context, patience: Option<Patience>, wanted: Samples) -> Vec<Hash> {
+        let arrival = |id: &Hash| {
+            let (peer, contribution) = &self.offers[id];
+            let sender = self.entries.get(peer).filter(|_| !self.reducer.is_complete(*id));
+            let within = sender.map_or(Duration::ZERO, |entry| entry.upload_left(cx));
+            Arrival::of(contribution, within)
+        };
+        let arrivals = Vec::from_iter(self.complete.iter().map(arrival));
+        let cutoff = patience.map_or(Duration::MAX, |patience| patience.cutoff(arrivals.clone(), wanted));
+        self.complete.iter().zip(arrivals).filter(|(_, it)| it.within <= cutoff).map(|(&id, _)| id).collect()
+    }
+
+    /// These contributions, less those that are not needed. Top-ups go first, and others as their ids fall.
+    fn without_surplus(&self, mut ids: Vec<Hash>, wanted: Samples) -> Vec<Hash> {
         let describe = |&id: &Hash| {
             let (peer, contribution) = &self.offers[&id];
             let check_in = self.entries.get(peer).map(|entry| &entry.check_in);
@@ -380,10 +398,11 @@ impl GroupLeader {
             let batch = check_in.and_then(|it| it.pace).filter(|_| place == Some(0)).map_or(0, |pace| pace.batch);
             (place, id, contribution.effective_samples(), Samples(batch.into()))
         };
-        let mut inputs: Vec<_> = self.complete.iter().map(describe).collect();
+        let mut inputs: Vec<_> = ids.iter().map(describe).collect();
         inputs.sort_unstable();
         quota::trim(&mut inputs, wanted, |&(_, _, samples, batch)| Size { samples, batch });
-        self.complete.iter().copied().filter(|id| inputs.iter().any(|(_, kept, ..)| kept == id)).collect()
+        ids.retain(|id| inputs.iter().any(|(_, kept, ..)| kept == id));
+        ids
     }
 
     /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
@@ -519,6 +538,9 @@ impl GroupLeader {
                         .map(|median| Screening { median, outliers }),
                     newcomers,
                 };
+                if let Some(schedule) = word.revised {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Revised(schedule));
+                }
                 if let Some(schedule) = word.next_schedule {
                     cx.send_in(plan.id, peer.into(), RoundMessage::Schedule(schedule));
                 }

@@ -699,10 +699,12 @@ impl Peer {
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
         match class {
             SendClass::CatchUpTurn => {
-                let mut push =
-                    |cx: &mut _, uplink: &mut _| self.round.as_mut().is_some_and(|it| it.push_chunk(cx, uplink));
-                exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true)
-                    || exchange.is_claim_due(cx, uplink) && (push(cx, uplink) || exchange.serve_claimed(cx, uplink))
+                if exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true) {
+                    return true;
+                }
+                exchange.is_claim_due(cx, uplink, || self.round.as_ref().is_some_and(|it| it.has_tight_upload(cx)))
+                    && (self.round.as_mut().is_some_and(|round| round.push_chunk(cx, uplink))
+                        || exchange.serve_claimed(cx, uplink))
             }
             SendClass::StarvedLoan => self.lender.is_starved(cx) && self.lender.serve(cx, uplink),
             SendClass::StarvedOrder => {

@@ -449,6 +449,8 @@ impl Round {
             outlook,
             next_outlook: delegate.follower.next_outlook.at(cx.now),
             next_schedule: self.timetable.next,
+            revised: self.timetable.revised(),
+            patience: self.timetable.patience(cx.now),
             standard: delegate.standard.as_ref(),
             median_norm: delegate.median_norm,
             last_median_norm: self.past.median_norm,
@@ -480,7 +482,7 @@ impl Round {
             let (target, staleness) = (cx.charter.target, cx.charter.staleness.epochs());
             let planner = Planner { ladder, target, staleness, arithmetic: self.workload.last };
             leader.plan_next(cx, &self.plan, &planner, self.timetable.next);
-            leader.plan_again(cx, &planner).into_iter().for_each(|fresh| self.timetable.reconsider(cx.now, fresh));
+            leader.revise(cx, &self.plan, &planner, self.timetable.schedule);
         }
         leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
         leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);
@@ -515,10 +517,21 @@ impl Round {
         self.preview.is_some()
     }
 
+    /// Whether it is uploading over a link so weak that the plan leaves that no time to spare.
+    pub fn has_tight_upload(&self, cx: &Context) -> bool {
+        let is_weak = |seat| self.plan.info(seat).uplink.0 < self.plan.strong_uplink(self.plan.home_of(cx.me.id));
+        self.is_uploading(cx.now) && self.seat.is_some_and(is_weak)
+    }
+
+    fn is_uploading(&self, now: Time) -> bool {
+        self.outlook(now) != Outlook::Drafted && self.member.contributions.left() > 0
+    }
+
     /// Whether the sums are under way, and would have to be done again without this peer.
     pub fn counts_on_this_peer(&self, now: Time) -> bool {
         let owns = |owner: &Owner| !owner.slice().is_empty();
-        let has_part = self.member.is_awaited && self.member.contributions.left() > 0
+        // Only owners are told the set, so any upload that is under way may be in it.
+        let has_part = self.is_uploading(now)
             || owns(&self.member.owner)
             || self.delegate.as_ref().is_some_and(|delegate| owns(&delegate.owner));
         has_part && !self.head_start().is_zero() && matches!(self.outlook(now), Outlook::Closing | Outlook::Drafted)

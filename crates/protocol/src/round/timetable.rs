@@ -14,7 +14,7 @@ use crate::transfer::Uplink;
 use crate::types::charter::Charter;
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
-use crate::types::schedule::Schedule;
+use crate::types::schedule::{Patience, Schedule};
 use crate::types::time::{Time, ms};
 use crate::types::timing::SILENCE;
 use crate::wire::message::Churn;
@@ -34,6 +34,8 @@ const MOST_FOR_LINKS: f64 = 0.85;
 /// It covers the owners' arithmetic only up to this part. Quick links cut before it begins, and the later they do, the
 /// better they make up for a shortfall. Top-ups would double the arithmetic, and lengthen the head start further.
 const MOST_FOR_ARITHMETIC: f64 = 0.35;
+/// A sum waits for uploads at no cost while its arithmetic would run anyway, up to this part of the head start.
+const FREE_FOR_ARITHMETIC: f64 = 0.6;
 /// With no plan, a link uploads for this share of the time from a seal to the next close.
 const UNPLANNED_SHARE: f64 = 0.9;
 /// A shorter head start would be lost in the error of the members' estimates.
@@ -43,8 +45,8 @@ pub(super) struct Timetable {
     entered_at: Time,
     /// When this peer entered the epoch's first round. A window that began again with each round might never end.
     pub opened_at: Time,
-    /// See [`reconsider`](Self::reconsider).
-    cut_short_at: Option<Time>,
+    /// When the window ends, if the plan has been [revised](Self::revise).
+    revised_end: Option<Time>,
     /// See [`typical_upload`].
     typical_upload: Duration,
     /// See [`MOST_SUMMING`].
@@ -94,7 +96,7 @@ impl Timetable {
         Self {
             entered_at: now,
             opened_at: now,
-            cut_short_at: None,
+            revised_end: None,
             typical_upload,
             has_room,
             head_start: if head_start >= LEAST_HEAD_START { head_start } else { Duration::ZERO },
@@ -123,15 +125,30 @@ impl Timetable {
 
     /// Until when the epoch takes uploads even if it has its target, if it was planned.
     pub fn window_end(&self) -> Option<Time> {
-        let planned = self.opened_at + self.schedule?.window.get();
-        Some(self.cut_short_at.map_or(planned, |at| at.min(planned)))
+        self.revised_end.or(Some(self.opened_at + self.schedule?.window.get()))
     }
 
-    /// Gives the rest of the window up if two `fresh` epochs would fit in it, as they do when servers have joined homes.
-    pub fn reconsider(&mut self, now: Time, fresh: Schedule) {
-        if self.window_end().is_some_and(|at| at - now > 2 * fresh.epoch.get()) {
-            self.cut_short_at = Some(now + fresh.window.get());
+    /// Takes a `fresh` plan for this epoch. A shorter window begins now, since nobody has cut for it, and a longer one
+    /// began with the epoch. So no series of plans puts the end off for good.
+    pub fn revise(&mut self, now: Time, charter: &Charter, plan: &Plan, fresh: Schedule) {
+        if let Some(ends_at) = self.window_end().filter(|_| self.schedule != Some(fresh)) {
+            let Self { opened_at, sum_bytes, next, next_head_start, .. } = *self;
+            let revised_end = Some(ends_at.max(opened_at + fresh.window.get()).min(now + fresh.window.get()));
+            let revised = Self::new(self.entered_at, charter, plan, Some(fresh));
+            *self = Self { opened_at, revised_end, sum_bytes, next, next_head_start, ..revised };
         }
+    }
+
+    /// This epoch's plan, if it is not the one that the round began with.
+    pub fn revised(&self) -> Option<Schedule> {
+        self.revised_end.and(self.schedule)
+    }
+
+    /// How long a sum that is named now may wait, in a planned epoch. Its arithmetic takes some time in any case.
+    pub fn patience(&self, now: Time) -> Option<Patience> {
+        let (schedule, ends_at) = self.schedule.zip(self.window_end())?;
+        let arithmetic = schedule.arithmetic.get().min(self.head_start.mul_f64(FREE_FOR_ARITHMETIC));
+        Some(Patience { free: (ends_at - now).max(arithmetic), schedule })
     }
 
     /// How long an upload may take in an epoch that was not planned, if epochs have lately been `open` for so long.
@@ -203,6 +220,21 @@ mod tests {
         assert_eq!([Outlook::Unknown, due(30_000)].map(|forecast| at(1000, forecast)), [due(11_000); 2]);
         assert_eq!([at(1000, due(10_000)), at(1000, Outlook::Closing)], [due(10_000), Outlook::Closing]);
         assert_eq!(at(3000, due(30_000)), due(30_000));
+    }
+
+    #[test]
+    fn a_shorter_window_begins_when_the_plan_is_revised_and_a_longer_one_began_with_the_epoch() {
+        let plan = Plan::new(Hash::default(), 0, crate::fixtures::roster(3));
+        let schedule = |window_s: u64| {
+            let [window, epoch, computing, tail, arithmetic, least_epoch] = [ms(1000 * window_s).into(); 6];
+            Schedule { window, epoch, computing, tail, turn: None, arithmetic, least_epoch }
+        };
+        let mut timetable = Timetable::new(Time::default(), &CHARTER, &plan, Some(schedule(30)));
+        let ends = [(4, 30), (5, 10), (6, 10), (8, 40), (35, 10), (38, 40)].map(|(at_s, window_s)| {
+            timetable.revise(Time(ms(1000 * at_s)), &CHARTER, &plan, schedule(window_s));
+            (timetable.window_end().unwrap() - Time::default()).as_secs()
+        });
+        assert_eq!(ends, [30, 15, 15, 40, 40, 40]);
     }
 
     #[test]

@@ -114,6 +114,11 @@ impl Round {
                     self.timetable.on_next_schedule(&cx.charter, plan, schedule);
                 }
             }
+            RoundMessage::Revised(schedule) => {
+                if self.leaders().next() == Some(from) {
+                    self.timetable.revise(cx.now, &cx.charter, plan, schedule);
+                }
+            }
             RoundMessage::Fetching(lacking) => self.checkers.on_fetching(cx, plan.seat_of(from), lacking),
             RoundMessage::Keeping(report) if report.is_well_formed(cx.shards.len()) => {
                 if let (Some(leader), Some(seat)) = (&mut self.round_leader, plan.seat_of(from)) {

@@ -8,7 +8,7 @@ use swarmstep_tensor::{Codec, Model};
 
 use crate::fixtures::CHARTER;
 use crate::training::formats::Part;
-use crate::types::schedule::{Ladder, Means, Planner, Schedule};
+use crate::types::schedule::{Arrival, Ladder, Means, Patience, Planner, Schedule};
 use crate::types::time::ms;
 use crate::*;
 
@@ -131,6 +131,36 @@ fn a_large_swarm_is_planned_like_a_small_one_of_its_kind() {
     let [small, large] = [Swarm::new(4500, &HOMES), large].map(|swarm| swarm.plan(1).unwrap());
     assert_eq!(small.window, large.window);
     assert!(small.epoch.get().abs_diff(large.epoch.get()) < ms(200), "{small:?}, {large:?}");
+}
+
+#[test]
+fn a_plan_is_outgrown_when_much_of_the_compute_has_come_or_gone() {
+    let swarm = Swarm::new(4500, &HOMES);
+    let planner = Planner { ladder: &swarm.ladder, target: swarm.target, staleness: 1, arithmetic: ms(0) };
+    let has_outgrown = |peers| planner.has_outgrown(swarm.plan(1).unwrap(), &vec![means(&HOMES[0]); peers]);
+    assert_eq!([0, 70, 85, 100, 120, 140].map(has_outgrown), [true, true, false, false, false, true]);
+}
+
+/// For how many seconds a sum waits that has 1,000 samples after one second, if one more upload is `late`. The planned
+/// epoch takes 8 s, and the swarm's compute alone would allow `least_s`.
+fn waits_s(wanted: u64, least_s: u64, (late_s, samples, effective_samples): (u64, u64, f64)) -> u64 {
+    let [epoch, least_epoch] = [8000, 1000 * least_s].map(|time| ms(time).into());
+    let schedule = Schedule { epoch, least_epoch, ..Swarm::new(1100, &HOMES).plan(1).unwrap() };
+    let arrivals =
+        [(late_s, samples, effective_samples), (1, 1000, 500.0)].map(|(seconds, samples, effective_samples)| Arrival {
+            within: ms(1000 * seconds),
+            samples: Samples(samples),
+            effective_samples,
+        });
+    Patience { free: ms(2000), schedule }.cutoff(arrivals.into(), Samples(wanted)).as_secs()
+}
+
+#[test]
+fn a_sum_waits_for_a_late_upload_only_if_that_is_free_or_needed_or_worth_the_time() {
+    let (home, server) = ((4, 20, 3.0), (4, 300, 270.0));
+    assert_eq!(waits_s(1000, 4, home), 1);
+    assert_eq!([waits_s(1000, 4, (2, 20, 3.0)), waits_s(1010, 4, home), waits_s(1000, 4, server)], [2, 4, 4]);
+    assert_eq!(waits_s(1000, 8, home), 4, "a swarm that is short of compute wastes none");
 }
 
 proptest! {

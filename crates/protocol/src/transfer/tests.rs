@@ -149,6 +149,21 @@ fn frozen_receivers_do_not_make_a_link_seem_choked_once_another_chunk_has_got_th
 }
 
 #[test]
+fn receivers_that_have_long_been_silent_do_not_make_a_link_seem_choked() {
+    let seems_choked = |are_heard: bool| {
+        let (mut cx, uplink, _) = sending_to(4, Uplink::send);
+        cx.one_state = true;
+        for _ in 0..40 {
+            (1..=4).filter(|_| are_heard).for_each(|from| cx.heard(peer(from)));
+            cx.begin_tick();
+            cx.set_time(cx.now + ms(250));
+        }
+        uplink.promised(&cx) < uplink.advertised()
+    };
+    assert_eq!([true, false].map(seems_choked), [true, false]);
+}
+
+#[test]
 fn chunks_that_are_very_late_everywhere_lower_the_speed_at_once() {
     let (mut cx, mut uplink, tickets) = sending_to(4, Uplink::send);
     (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&mut cx, peer(from), ticket));

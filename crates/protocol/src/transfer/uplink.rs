@@ -181,7 +181,14 @@ impl Uplink {
         let is_late = |peer, flight: &Flight| {
             let waited = cx.since(flight.sent);
             let is_overtaken = self.prompt_at - flight.sent > time;
-            evidence(flight) && !is_overtaken && waited > time && waited > time + cx.inbound_head_of_line(peer)
+            // One that has long owed an answer, and sent not a byte, is frozen. Many are when a swarm loses its strong owners,
+            // and with a large model the next round would take minutes if its roles went to the thinnest links.
+            let is_there = || !cx.one_state || waited.min(cx.silence_of(peer)) < 3 * SILENCE;
+            evidence(flight)
+                && !is_overtaken
+                && is_there()
+                && waited > time
+                && waited > time + cx.inbound_head_of_line(peer)
         };
         self.flights.iter().filter(|(peer, flights)| is_late(**peer, &flights.list[0])).count()
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Format, Stage};
 
 use super::charter::Charter;
+use super::contribution::Contribution;
 use super::ids::{BytesPerSecond, Samples};
 use super::time::Millis;
 use super::timing::SILENCE;
@@ -29,6 +30,8 @@ const LEAST_TURN: f64 = 0.6;
 /// Uploads and the tail are planned to leave this part of an epoch free. A window that is a moment too long lengthens the
 /// epoch, and makes peers cut before the seal, by a forecast that must err on the safe side.
 const SLACK: f64 = 0.05;
+/// A plan stands until the swarm's compute has grown or shrunk by this factor.
+const MOST_CHANGE: f64 = 1.3;
 /// Each window that is tried is so many times the last.
 const WINDOW_STEP: f64 = 1.03;
 /// A larger swarm is planned from an even sample of this many.
@@ -91,6 +94,54 @@ pub struct Schedule {
     pub turn: Option<Millis>,
     /// How long the round's leader has lately needed for its own share of the sums and steps, as one of the strong owners.
     pub arithmetic: Millis,
+    /// How long the trainers of whom the plan knew would need for the target, if none ever stopped.
+    pub least_epoch: Millis,
+}
+
+/// How long a sum may wait for uploads that are under way.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Patience {
+    /// For so long, waiting costs nothing.
+    pub free: Duration,
+    pub schedule: Schedule,
+}
+
+/// A contribution that a sum could have.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    /// When its upload should end, from now.
+    pub within: Duration,
+    pub samples: Samples,
+    /// What those are worth in its format.
+    pub effective_samples: f64,
+}
+
+impl Arrival {
+    pub fn of(contribution: &Contribution, within: Duration) -> Self {
+        let samples = contribution.samples();
+        Self { within, samples, effective_samples: samples.0 as f64 * contribution.format.map_or(1.0, worth) }
+    }
+}
+
+impl Patience {
+    /// How long to wait for these, so that the model learns fastest and the sum has what is `wanted`. The plan's measure
+    /// decides, so one slow upload holds nobody up for a few samples, and a server's is waited for.
+    pub fn cutoff(self, mut arrivals: Vec<Arrival>, wanted: Samples) -> Duration {
+        arrivals.sort_unstable_by_key(|arrival| arrival.within);
+        let (mut samples, mut effective) = (Samples(0), 0.0);
+        let (epoch, mut best) = (self.schedule.epoch.get(), (0.0, Duration::MAX));
+        // Where the swarm needs all its compute, a wait is no loss: the trainers fill the next epoch meanwhile.
+        let lost = (1.0 - self.schedule.least_epoch.get().div_duration_f64(epoch)).max(0.0);
+        for arrival in arrivals {
+            (samples, effective) = (samples + arrival.samples, effective + arrival.effective_samples);
+            let epoch_s = epoch.as_secs_f64() + lost * arrival.within.saturating_sub(self.free).as_secs_f64();
+            let learning = effective.powf(LEARNING_EXPONENT) / epoch_s;
+            if samples >= wanted && learning >= best.0 {
+                best = (learning, arrival.within);
+            }
+        }
+        best.1
+    }
 }
 
 /// The formats that a run's contributions may take, and what decides between them beside time.
@@ -192,6 +243,13 @@ impl Planner<'_> {
         tried.reduce(|best, next| if next.0 > best.0 { next } else { best }).map(|(_, schedule)| schedule)
     }
 
+    /// Whether so many trainers have come or gone since a `schedule` was made that it should be made again.
+    pub fn has_outgrown(&self, schedule: Schedule, means: &[Means]) -> bool {
+        let all_rate: f64 = means.iter().map(|it| f64::from(it.rate)).sum();
+        let change = all_rate * schedule.least_epoch.get().as_secs_f64() / self.target.0 as f64;
+        !(1.0 / MOST_CHANGE..MOST_CHANGE).contains(&change)
+    }
+
     /// How fast the model would learn with this window, and the schedule.
     fn with_window(
         &self,
@@ -229,8 +287,9 @@ impl Planner<'_> {
             / epoch_s.max((window_s + tail_s) / (1.0 - SLACK));
         let millis = |seconds: f64| Duration::try_from_secs_f64(seconds + 0.001).unwrap_or(Duration::MAX).into();
         let [window, epoch, computing, tail] = [window_s, epoch_s, about_s, tail_s].map(millis);
+        let least_epoch = millis(self.target.0 as f64 / all_rate);
         let (turn, arithmetic) = (turn_s.map(millis), self.arithmetic.into());
-        Some((learning, Schedule { window, epoch, computing, tail, turn, arithmetic }))
+        Some((learning, Schedule { window, epoch, computing, tail, turn, arithmetic, least_epoch }))
     }
 }
 

@@ -88,7 +88,9 @@ pub(crate) struct RoundLeader {
     /// When the window of this epoch's schedule ends, and for how long uploads go on once the sums are asked for.
     pub window: Option<(Time, Duration)>,
     next_schedule: Option<Schedule>,
-    has_planned_again: bool,
+    /// This epoch's plan, if it has made that anew, and since when the plan has not fitted the swarm.
+    revised: Option<Schedule>,
+    outgrown_at: Option<Time>,
     dropouts: Dropouts,
     deadline: Deadline,
     /// See [`Past::long_rounds`].
@@ -143,7 +145,8 @@ impl RoundLeader {
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
             window: None,
             next_schedule: None,
-            has_planned_again: false,
+            revised: None,
+            outgrown_at: None,
             dropouts: past.dropouts,
             long_rounds: past.long_rounds,
             last_median_norm: past.median_norm,
@@ -200,12 +203,19 @@ impl RoundLeader {
         }
     }
 
-    /// Plans this epoch anew, once, when all have said what they can do. The last leader knew nothing of those whom its
-    /// seal has seated.
-    pub fn plan_again(&mut self, cx: &Context, planner: &Planner) -> Option<Schedule> {
-        let is_due = self.window.is_some() && self.stage().is_none() && self.age(cx) > 2 * SILENCE;
-        (is_due && !std::mem::replace(&mut self.has_planned_again, true))
-            .then(|| planner.plan(&self.entries.means()))?
+    /// Plans this epoch anew if the swarm is no longer the one that its plan `in_use` was made for. The last leader knew
+    /// nothing of those whom its seal has seated, or who have left since. Members take a moment to say what they can do.
+    pub fn revise(&mut self, cx: &mut Context, plan: &Plan, planner: &Planner, in_use: Option<Schedule>) {
+        let is_open = self.stage().is_none() && self.entries.groups_with_means() >= plan.groups.len();
+        let Some(in_use) = self.revised.or(in_use).filter(|_| is_open) else { return self.outgrown_at = None };
+        let means = self.entries.means();
+        self.outgrown_at = planner.has_outgrown(in_use, &means).then(|| self.outgrown_at.unwrap_or(cx.now));
+        if self.outgrown_at.take_if(|at| cx.since(*at) > SILENCE).is_some()
+            && let Some(schedule) = planner.plan(&means)
+        {
+            cx.note(Note::Planned { epoch: self.parent.epoch.next(), schedule });
+            self.revised = Some(schedule);
+        }
     }
 
     /// Those who may own chunks at the second level.
@@ -426,6 +436,9 @@ impl RoundLeader {
                 };
                 if self.censuses.contains_key(&peer) {
                     cx.send_in(plan.id, peer.into(), RoundMessage::Standard(standard.clone()));
+                }
+                if let Some(schedule) = self.revised {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Revised(schedule));
                 }
                 if let Some(schedule) = self.next_schedule {
                     cx.send_in(plan.id, peer.into(), RoundMessage::Schedule(schedule));

@@ -136,6 +136,12 @@ impl Blob {
         self.neighbours.get(&peer).map_or_else(Default::default, |neighbour| neighbour.uplink)
     }
 
+    /// The uplinks of the trusted neighbours that have all of it.
+    pub fn full_donors(&self) -> impl Iterator<Item = BytesPerSecond> {
+        let has_all = |it: &&Neighbour| it.has.as_ref().is_some_and(|has| has.count() == self.chunks.len());
+        self.neighbours.values().filter(|it| !it.is_stranger).filter(has_all).map(|neighbour| neighbour.uplink)
+    }
+
     /// The neighbours that have a chunk that is missing here.
     pub fn sources(&self) -> impl Iterator<Item = PeerId> {
         let has_more = |neighbour: &&Neighbour| neighbour.has.as_ref().is_some_and(|has| has.exceeds(&self.have));

@@ -9,6 +9,7 @@ use swarmstep_tensor::Stage;
 use super::{Blob, Neighbour};
 use crate::runtime::context::Context;
 use crate::transfer::Claim;
+use crate::transfer::catch_up_share::SCARCE;
 use crate::types::ids::{BytesPerSecond, PeerId};
 use crate::types::time::ms;
 use crate::wire::message::{Message, Request, Urgency};
@@ -121,7 +122,8 @@ impl Blob {
     /// left alone. A large model fills the dialable uplinks, and they are all that undialable peers have.
     fn eviction(&self, cx: &Context, claim: Claim) -> Option<u32> {
         let can_wait = claim.urgency > Urgency::Seeding && cx.since(self.progress_at) < EVICTION_PATIENCE;
-        if !(cx.one_state && cx.me.address.is_some() && can_wait) {
+        let needs_all = self.catching_up && !cx.shards.is_empty() && claim.worth >= SCARCE;
+        if !(cx.one_state && cx.me.address.is_some() && can_wait) || needs_all {
             return None;
         }
         let undialable = self.neighbours.values().filter(|neighbour| neighbour.contact.address.is_none());

@@ -70,6 +70,9 @@ impl Exchange {
                 donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
             }
             blob.tell(cx, uplink.advertised());
+            if hunts && blob.catching_up {
+                self.supply.note(cx.now, blob.full_donors());
+            }
         }
         self.decline_overdue(cx, uplink);
         self.order(cx, uplink);
@@ -106,7 +109,7 @@ impl Exchange {
         // Owners' steps are too small to hold a download up, and those who are served evenly have the most to pass on.
         let worth = match (cx.shards.is_empty(), cx.one_state && self.is_behind) {
             (true, _) => self.headway,
-            (false, true) => catch_up_share::claim(self.arrears.age(cx), self.missing_of_state(cx)),
+            (false, true) => self.share_to_claim(cx, uplink),
             (false, false) => 0,
         };
         let straggling = Claim { worth, is_lagging: self.claim.is_lagging, ..Claim::default() };
@@ -122,6 +125,13 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// See [`catch_up_share::claim`]. Scarce donors serve a far faster uplink first, which then feeds the other askers.
+    fn share_to_claim(&self, cx: &Context, uplink: &Uplink) -> u32 {
+        let one_copy = self.supply.time_for(cx.charter.state_bytes());
+        let share = catch_up_share::claim(self.arrears.age(cx), self.missing_of_state(cx), one_copy);
+        share + u32::from(share == catch_up_share::SCARCE && self.supply.is_outdone_by(uplink.speed()))
     }
 
     /// How much of a state it has yet to fetch, from 0 to 1. One that only replays is taken to lack all.

@@ -20,6 +20,7 @@ use self::preview::Preview;
 use self::serving::Order;
 use super::blob::Blob;
 use super::catch_up_quota::{Arrears, CatchUpQuota};
+use super::catch_up_share::Supply;
 use super::download::Download;
 use super::intake::Intake;
 use super::priority::Claim;
@@ -51,6 +52,7 @@ pub(crate) struct Exchange {
     /// The thousandths that it last had of a state that outlasts epochs. Donors serve the furthest first: each such
     /// download also needs every update, and shared evenly, their uplinks would go on those and finish none.
     headway: u32,
+    supply: Supply,
     quota: CatchUpQuota,
     arrears: Arrears,
     served_state_at: Option<Time>,
@@ -68,7 +70,8 @@ impl Exchange {
         if self.want(cx, seal.state_root(), &seal.state, catching_up) {
             let blob = self.blobs.get_mut(&seal.state_root()).expect("it is wanted");
             blob.is_state = true;
-            if cx.one_state && catching_up {
+            // Where owners step, each chunk is carried on by itself, so the rarest can go first.
+            if cx.one_state && catching_up && cx.shards.is_empty() {
                 blob.fetch_by_bands(cx);
             }
         }

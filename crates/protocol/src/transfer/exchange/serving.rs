@@ -1,6 +1,7 @@
 //! The donor's side of the exchange: which orders it takes, and in which order it serves them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmstep_tensor::{Format, Hash, Stage};
@@ -9,6 +10,7 @@ use super::Exchange;
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
 use crate::transfer::blob::Blob;
+use crate::transfer::catch_up_share::SCARCE;
 use crate::types::ids::PeerId;
 use crate::types::time::{Time, ms};
 use crate::wire::message::{Label, Message, Request, Urgency};
@@ -141,14 +143,14 @@ impl Exchange {
     ///
     /// A large state's chunk has the bytes of many coded ones, so its turns would take most of the uplink. They are counted
     /// in bytes while deciders wait, and at all times by a peer that is no seeder: it has little to give, and its own upload
-    /// is long. So they are where owners step, since [`serve_claimed`](Self::serve_claimed) gives more.
+    /// is long. Where owners step, their [claims](Self::is_claim_due) take the place of turns.
     pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
         self.turn += 1;
-        if !self.turn.is_multiple_of(CATCH_UP_TURN) {
+        if !self.turn.is_multiple_of(CATCH_UP_TURN) || cx.one_state && steps_go_first(cx) {
             return false;
         }
         let deciders_wait = self.queues[0].iter().any(|order| order.urgency == Urgency::Deciding);
-        let holds_up_round = steps_go_first(cx) || self.claim.urgency > Urgency::Seeding || deciders_wait;
+        let holds_up_round = self.claim.urgency > Urgency::Seeding || deciders_wait;
         let parts = cx.charter.full_chunk_bytes(Format::F32) / cx.charter.chunk_bytes(Stage::Contribution);
         !(cx.one_state && holds_up_round) || self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
     }
@@ -160,11 +162,15 @@ impl Exchange {
     }
 
     /// Whether those who catch up with a large state have had less of the uplink than they claim, in a run whose owners step.
-    pub fn is_claim_due(&self, cx: &Context, uplink: &mut Uplink) -> bool {
+    /// A peer whose own upload `is_tight` leaves them to others, unless those are too few.
+    pub fn is_claim_due(&self, cx: &Context, uplink: &mut Uplink, is_tight: impl FnOnce() -> bool) -> bool {
         let orders = self.queues[1].iter().filter(|_| cx.one_state && steps_go_first(cx));
+        let claims = BTreeMap::from_iter(orders.map(|order| (order.from, order.worth.min(SCARCE))));
         // Anybody can be a stranger, and claim to be behind for good.
-        let claims = orders.map(|order| if cx.trusts(order.from) { order.worth } else { 0 });
-        claims.max().is_some_and(|claimed| uplink.owes_catch_up(claimed))
+        let trusted = claims.iter().filter(|&(&asker, _)| cx.trusts(asker)).map(|(_, claim)| claim);
+        !claims.is_empty()
+            && (claims.values().sum::<u32>() >= SCARCE / 2 || !is_tight())
+            && uplink.owes_catch_up(trusted.sum())
     }
 
     /// Sends one chunk of that. Members' steps go first, or each donor would have the next state later.

@@ -58,6 +58,8 @@ pub enum RoundMessage {
     GroupMeans(Vec<Means>),
     /// The plan for the next epoch, ahead of each brief and notice once this one closes. Since version 3003.
     Schedule(Schedule),
+    /// Likewise a new plan for this epoch, once many trainers have come or gone. Since version 3003.
+    Revised(Schedule),
 }
 
 /// See [`RoundMessage::Keeping`].
