@@ -880,15 +880,15 @@ The verdicts are by a model that wrote none of these changes. It read the diffs,
 | test | change | verdict |
 | --- | --- | --- |
 | `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | As strict. It can fail if midnight UTC passes while it runs |
-| The two scripts of LATE 7 in `outside/bugs` | The same: their month ends tomorrow, and they wait for the peer's word that it is out of the run, where they waited for its end. The caps, faults and verdicts are the same | |
+| The two scripts of LATE 7 in `outside/bugs` | The same: their month ends tomorrow, and they wait for the peer's word that it is out of the run, where they waited for its end. The caps, faults and verdicts are the same | As strict on the counts. A little looser in taking the peer's word that it has left, which a new test in `volunteer/join.rs` checks by its status |
 | Two expected failures of LATE 19 | They pass, with the same programs and conditions | Stricter |
 | Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | Stricter |
 | The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | **Looser, and accepted:** the promise excepts such links, and the allowance ends with one state's time. But it also lets off a peer that needs only a few updates, and the others in its reach |
-| LATE 16's expected failure, and LATE 1762's | Both pass, with the same plays. LATE 16 has a new one, for the swarm in which it still shows | |
+| LATE 16's expected failure, and LATE 1762's | Both pass, with the same plays. LATE 16 has a new one, for the swarm in which it still shows | Stricter |
 | `churn_is_high_after_three_dropouts…` | The count now begins again with each epoch, where it did with each leader. The test's last line follows that, and a new test has the change of leader | As strict for the new rule |
 
 ## With the revised plans
 
 | test | change | as strict? |
 | --- | --- | --- |
-| HOLE 1761's expected failure | Planning an epoch again changed the timing of its storm, which then no longer showed the bug. It now plays the same swarm and faults with another seed, the first of sixteen with a lie that counts as nine | As strict: the assertion is the same, and the bug is still open. Not yet reviewed |
+| HOLE 1761's expected failure | Planning an epoch again changed the timing of its storm, which then no longer showed the bug. It now plays the same swarm and faults with another seed, the first of sixteen with a lie that counts as nine | As strict: the assertion is the same, and the bug is still open. Another model read it and **accepts** it: only the seed differs, and it must still fail in the same words |
