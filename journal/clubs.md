@@ -41,6 +41,14 @@ We traced the 13 violations of eight days of five friends with no first peer. Wi
 The rest is the donors' uplinks: sixteen updates take two minutes from DSL, and a state eleven. Promise 4 excepts that, but the checker knew only the fetcher's downlink. It now allows a swarm at rest the time of one state.
 `a_friend_who_left_early_replays_the_evening_and_downloads_no_state` is the test.
 
+The three months of five friends without `go_on_alone` were then played again, on the same seed. Their hours with training are as before, since those go on waiting for a quorum. The other six were not played.
+
+| the first peer | violations in 30 days |
+| --- | --- |
+| stays on | 0 |
+| reboots nightly | 1, not traced |
+| there is none | 10, on five mornings. They are part of [LATE 54](bugs/late-54-three-untraced-waits.md#in-a-club) |
+
 ## What the pin costs
 
 - **A reboot costs a third to a half of the hours,** and one stay in nine to one in four has no training at all. None of those mornings needed `recover`, since the awaited friends came later.

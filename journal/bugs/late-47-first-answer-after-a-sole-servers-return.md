@@ -50,4 +50,4 @@ The server could serve first those who have yet to answer, but that would hold u
 
 ## What is left
 
-All of it. A second dialable peer, a faster uplink or a smaller codec should shorten the waits.
+All of it. After 6e012453 the median of the hundred plays on 9 Mbit/s is 59 s, and the worst 89. Five states and five updates alone take 46 s of that uplink. A second dialable peer, a faster uplink or a smaller codec should shorten the waits.

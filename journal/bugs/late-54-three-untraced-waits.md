@@ -1,6 +1,6 @@
 # LATE 54: waits that last some seconds beyond their cause
 
-**Narrowed** to disks that are full or hang. The second cause, and the minute in 160002956, went with that minute ([one-promise-about-disks](../one-promise-about-disks.md)). All end by themselves.
+**Narrowed** to disks that are full or hang, and to a club's mornings. The second cause, and the minute in 160002956, went with that minute ([one-promise-about-disks](../one-promise-about-disks.md)). All end by themselves.
 
 ## How it showed
 
@@ -29,3 +29,11 @@ The fuzzer found the first three among seeds 160000000..160004000, and we read t
 The first cause.
 
 Seed 435001, with `--add full-disks,hung-disks,failed-reads`, waits for a seat at 5fe3615d and at aca1f257. That has not been traced either.
+
+## In a club
+
+A month of [five friends with no first peer](../clubs.md#why-the-checker-failed-them) has five late mornings, on sound disks. We read their records, and traced none.
+
+- Twice an undialable voter took 165 s to catch up, where a dialable one beside it took 6 and 26 s, and the others waited for its vote. It may have asked for the missed seals only where it had heard of the tip, from a peer that still lacked them, and so downloaded the state.
+- Once the 20 s for absent voters began only after a voter had caught up for 42 s.
+- One peer needed 93 s to catch up, and one was still downloading from DSL after 700 s.
