@@ -784,6 +784,16 @@ Of the 49 in `after-fixes`, 38 held with seed 19001. Up to twelve cases shared f
 | `steward-restored-after-a-warrant` | HANG 1900. It had not been played since `recover` began to ask for `--force` there |
 | `two-old-disks-of-four`, `power-cuts` | HANG 4, and a needless download, as before |
 
+### The new cases, and later commits
+
+| commit, seeds, load on 32 cores | held | failed |
+| --- | --- | --- |
+| 6e012453, 19010 to 19017, 70 to 165 | The set `volunteers`, but for these. [Drafts](#what-the-first-drafts-got-wrong) failed before some held | `pinned-backup`, `short-passes`. `connectors` had only a draft |
+| 0ec21531, 19002, about 90, three cases on five cores | `connectors`, and the eight that the first three rows above name | `short-passes` |
+| 701b7f02, 19003, 86 to 123, five cases on five cores | 16 of the 18 in `volunteers`, `storm`, `blackouts` | `pinned-backup`, `short-passes` |
+
+The second row replays cases that had failed, on another commit and with less load. It makes the load the likely cause, and does not undo those failures.
+
 ### The new checks can fail
 
 Each has [violations planted in records](../python/tests/test_outside_volunteers.py). And these were planted in a copy of the product, and played with seeds 19020 and 19021:

@@ -180,18 +180,18 @@ The records are [those of amendments, journals and factors](independent-check.md
 
 ## Added since 4bbcaec5
 
-The rows are in [the list](../outside/promises.md), and the records are [those of volunteers and strangers](independent-check.md#volunteers-and-strangers-from-6e012453).
+The rows are in [the list](../outside/promises.md), and the records are [those of volunteers and strangers](independent-check.md#volunteers-and-strangers-from-6e012453), which say what was played on which commit. Older rows that are not named here had no breach in those records, as far as they reach.
 
-| id | on | records at 6e012453 |
+| id | on | records at 6e012453, 0ec21531 and 701b7f02 |
 | --- | --- | --- |
 | B7 to B11, B14, B15, B19 | epochs, samples, means, bits and what is saved | held in every record |
-| B13 | all in step within a minute | BROKEN: HANG 4, HANG 1900. Six starved cases were in step, but not backed in time |
+| B13 | all in step within a minute | BROKEN: HANG 4, HANG 1900. Six starved cases were in step, but not backed in time. They held at 0ec21531, with a core or more each |
 | B17, B18 | faults cost only time; an old disk catches up | no wrong answer. BROKEN for the wait without end: HANG 4, HANG 1900 |
 | D94 | a restart costs no download | BROKEN: power-cuts |
-| D103 | `minimize` is one process's training | held: minimize-storm |
+| D103 | `minimize` is one process's training | held: minimize-storm, on a processor |
 | D104 | the checks of a loss, fingerprints and buffers | not checked |
-| D105 | `Trainer` and Lightning | held: connectors |
-| D106 | 98% distinct rows | BROKEN: LATE 1901, with 97.9% |
+| D105 | `Trainer` and Lightning | held: connectors, at 0ec21531 and 701b7f02 |
+| D106 | 98% distinct rows | BROKEN: LATE 1901, with 95.0 to 97.9% |
 | D107, D108 | the pin | held: pinned-reboots, pinned-snapshot. BROKEN with a copied folder: HANG 1900 |
 | D109 | a sole voter's claim | held: sole-voter-reboots |
 | D110 | `backed`, and the waits after a power cut | held |

@@ -9,7 +9,7 @@
 [The check from outside](../independent-check.md#volunteers-and-strangers-from-6e012453) put a copy of the steward's folder back, and started every peer. None answered again, though all reached each other.
 That happens among three voters, and among four while the steward is pinned. Any other voter's old folder catches up in seconds.
 
-The steward advised starting the peers that were online last, and those advised starting the steward. `recover` without `--force` refused.
+The steward advised starting the peers that were online last, and those advised starting the steward. `recover` without `--force` refused. Both messages now name the forced recovery.
 
 ## Cause
 

@@ -13,6 +13,7 @@ from outside.reproduce import ISOLATED, bug_of, open_scripts, play
 EVIDENCE = {
     "hang-200": "`recover --yes` exits 2",
     "hang-1900": "all voters are online",
+    "late-1901": "rows are distinct",
 }
 # These show their bugs in every run. The others need a fault to meet a certain moment, and now and then it does not.
 ALWAYS_SHOWN = {"hang-200", "hang-1900"}
