@@ -131,6 +131,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
 | [loss-gate](loss-gate.md) | whether the step at the owners, on small codes, learns as much in an epoch as AdamW with `rot2-4` |
 | [trellis](trellis.md) | a code with half the noise at the same bytes, why 2% is out of reach at those bytes, and which mixes of formats pass |
+| [lost-shards](lost-shards.md) | what lost shards cost and a warm-up after them, the gate's verdict on the planner's mixes, and remedies for the gap that failed |
 | [one-process](one-process.md) | how much less the recommended recipe learns than one process, and that the code of the uploads is why |
 | [one-state](one-state.md) | how a 400M model's peer makes do with one state, and a newcomer with a swarm that moves on |
 | [big-model](big-model.md) | how fast the 400M model trains with each codec, and what that leaves for newcomers |

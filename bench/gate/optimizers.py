@@ -12,12 +12,12 @@ from .trial import Trial
 DOWN_ROTATION = 0xFFFF
 
 
-def orthogonalised(matrices: Tensor, iterations: int) -> Tensor:
+def orthogonalised(matrices: Tensor) -> Tensor:
     """Five Newton-Schulz steps, with the coefficients of Muon (Jordan et al., 2024)."""
     if matrices.size(1) > matrices.size(2):
-        return orthogonalised(matrices.mT, iterations).mT.contiguous()
+        return orthogonalised(matrices.mT).mT.contiguous()
     wide = (matrices * (matrices.square().sum((1, 2), keepdim=True) + 1e-30).rsqrt()).bfloat16()
-    for _ in range(iterations):
+    for _ in range(5):
         gram = wide @ wide.mT
         wide = torch.baddbmm(wide, torch.baddbmm(gram, gram, gram, beta=-4.775, alpha=2.0315), wide, beta=3.4445)
     return wide.float()
@@ -34,8 +34,7 @@ class Optimizer:
         self.mean, self.last, self.unsent = (torch.zeros_like(self.weights) for _ in range(3))
         self.square = torch.zeros_like(self.weights if self.is_adam else self.weights[:, :, :1])
         self.age = torch.zeros_like(self.weights[:, :1, :1])
-        self.count, self.slow, self.sent = 0, torch.zeros_like(stack), torch.zeros_like(stack)
-        self.left, self.right = stack.new_zeros(1), stack.new_zeros(1)
+        self.steps = 0
         self.owner = Senders([named(trial.down)], torch.tensor([DOWN_ROTATION]), torch.ones(1), 1, stack.device)
 
     def step(self, gradient: Tensor, schedule: Tensor, is_kept: Tensor, seed: Tensor) -> None:
@@ -45,34 +44,22 @@ class Optimizer:
             behind = self.weights + self.lookahead * self.last
             self.weights -= self.ahead((self.rate * self.adam(gradient, 1e-8) + self.decay * behind) * schedule)
             return
-        averages, carried = [self.mean, self.square, self.age], [self.last, self.unsent]
-        lost = {"carried": averages, "averages": carried, "tables": [] if self.is_adam else averages + carried}
-        for state in lost.get(self.trial.spared, averages + carried):
+        for state in self.mean, self.square, self.last, self.unsent, self.age:
             state *= is_kept.view(-1, 1, 1)
         direction = self.adam(gradient, 1e-10) if self.is_adam else self.muon(gradient)
-        if not self.is_adam:
-            self.age += 1
-        if self.trial.gentle:
-            direction = (
-                direction
-                * (1 - (self.trial.beta1 if self.is_adam else self.trial.momentum) ** (2 * self.age))
-                ** self.trial.gentle
-            )
-        self.count += 1
-        if self.trial.ramp and self.is_adam:
-            direction = direction * (self.age / min(self.count, self.trial.ramp)).clamp(max=1)
+        self.steps += 1
+        if self.is_adam and self.trial.ramp:
+            direction = direction * (self.age / min(self.steps, self.trial.ramp)).clamp(max=1)
         self.unsent.mul_(self.trial.feedback).add_(self.ahead(direction * (self.rate * schedule)))
         sent = self.unsent.clone() if self.trial.down == "exact" else self.within_limit(schedule, seed)
         self.unsent -= sent
-        self.sent = sent
         self.weights.mul_(1 - self.decay * schedule).sub_(sent)
 
     def within_limit(self, schedule: Tensor, seed: Tensor) -> Tensor:
         """The step as it is sent. Where an owner would shrink a chunk for one long block, this shrinks the matrix."""
         unit = 1.0 if self.is_adam else self.weights.size(2) ** -0.5
         limit: Tensor = schedule * ((6 + 2 * self.lookahead) * self.rate * unit)
-        repeated = self.trial.predict * self.sent
-        sent = repeated + self.coded((self.unsent - repeated).clamp(-4 * limit, 4 * limit), seed)
+        sent = self.coded(self.unsent.clamp(-4 * limit, 4 * limit), seed)
         largest = sent.view(len(sent), -1, BLOCK_LEN).square().mean(2, keepdim=True).amax(1, keepdim=True).sqrt()
         return (sent * (limit / largest).clamp(max=1)).clamp(-4 * limit, 4 * limit)
 
@@ -94,38 +81,8 @@ class Optimizer:
         return direction * (self.mean * gradient > 0) if self.trial.cautious else direction
 
     def muon(self, gradient: Tensor) -> Tensor:
-        trial = self.trial
-        momentum, nesterov = trial.momentum, trial.nesterov
-        if trial.last_momentum:
-            shrink = ((1 - trial.last_momentum) / (1 - momentum)) ** (self.count / trial.epochs)
-            momentum, nesterov = 1 - (1 - momentum) * shrink, 1 - (1 - nesterov) * shrink
-        if trial.delay and self.count:
-            # From the weights of the gradient to those of the optimizer.
-            moved = trial.lookahead * self.last - self.unsent - trial.staleness * self.sent
-            self.left, self.right = (
-                0.9 * self.left + 0.1 * gradient @ gradient.mT,
-                0.9 * self.right + 0.1 * gradient.mT @ gradient,
-            )
-            change = self.left @ moved @ self.right
-            norm = lambda it: it.square().sum((1, 2), keepdim=True).sqrt() + 1e-30
-            gradient = gradient + trial.delay * change * (norm(gradient) / norm(change))
-        self.mean.lerp_(gradient, 1 - momentum)
-        mean = self.mean.lerp(self.slow.lerp_(gradient, 0.01), trial.slow_share) if trial.slow_share else self.mean
-        direction = gradient.lerp(mean, nesterov)
-        if trial.filter:
-            tall = (lambda it: it) if gradient.size(1) >= gradient.size(2) else (lambda it: it.mT)
-            self.left = 0.98 * self.left + 0.02 * tall(gradient) @ tall(gradient).mT
-            if self.count % 10 == 0:
-                floor = trial.filter * self.left.diagonal(0, 1, 2).mean(1)[:, None, None] + 1e-30
-                self.right = torch.linalg.solve(self.left + floor * torch.eye(self.left.size(1)), self.left)
-            direction = tall(self.right @ tall(direction)).contiguous()
-        direction = orthogonalised(direction, trial.iterations)
-        if trial.iterations < 5:
-            direction *= (0.9 * min(direction.shape[1:]) / direction.square().sum((1, 2), keepdim=True)).sqrt()
-        if trial.cautious_muon:
-            direction = direction * torch.where(
-                direction * gradient > 0, 1 + trial.cautious_muon / 2, 1 - trial.cautious_muon / 2
-            )
+        self.mean.lerp_(gradient, 1 - self.trial.momentum)
+        direction = orthogonalised(gradient.lerp(self.mean, self.trial.nesterov))
         squares = direction.square().mean(2, keepdim=True)
         self.square.lerp_(squares, 0.05)
         gains = (self.square + 1e-20).rsqrt()

@@ -32,7 +32,7 @@ def drawn(trial: Trial, generator: torch.Generator) -> tuple[list[str], Tensor]:
 def contributors(trial: Trial, names: list[str], tokens: Tensor, batch: int, device: torch.device) -> list[Senders]:
     """The senders, `batch` at a time. Their weights make the sum of all a mean over tokens."""
     codes = [named(name) for name in names]
-    trust = torch.tensor([1 / (1 + trial.distrust * code.variance) for code in codes])
+    trust = torch.tensor([1 / (1 + code.variance) for code in codes])
     weights = trust / (trust * tokens).sum()
     peers = torch.arange(len(codes))
     rotations = peers // GROUP_SIZE * GROUP_SIZE + peers % trial.rotations if trial.rotations else 0 * peers

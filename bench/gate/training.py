@@ -45,11 +45,7 @@ class Training:
             name: self.draw_kept(len(it.weights), generator).to(device) for name, it in self.optimizers.items()
         }
         done = torch.arange(trial.epochs, device=device) / trial.epochs
-        self.schedule = (
-            ((done + 1 / trial.epochs) / trial.warmup)
-            .minimum(((1 - done) / (1 - trial.warmup)) ** trial.power)
-            .clamp(max=1)
-        )
+        self.schedule = ((done + 1 / trial.epochs) / trial.warmup).minimum((1 - done) / (1 - trial.warmup)).clamp(max=1)
         self.losses = torch.zeros(trial.epochs, device=device)
         self.epoch = torch.zeros(1, dtype=torch.int64, device=device)
 

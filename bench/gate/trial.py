@@ -59,31 +59,8 @@ class Trial:
     """The chance that a matrix's owner loses its state in an epoch."""
     blackouts: int = 0
     """How often all owners do."""
-
-    iterations: int = 5
-    """Of Newton-Schulz."""
-    gentle: float = 0.0
-    """A shard's step is multiplied by this power of how full its momentum is."""
-    power: float = 1.0
-    """Of the falling part of the schedule."""
-    distrust: float = 1.0
-    """A contribution's weight is one over 1 plus this times its variance."""
-    last_momentum: float = 0.0
-    """The momentum and Nesterov's share move to this by the end of the run."""
-    slow_share: float = 0.0
-    """Of a second momentum of 0.99."""
-    cautious_muon: float = 0.0
-    """How much of a value's step is held back if the newest gradient is against it."""
-    delay: float = 0.0
-    """Moves a gradient to the optimizer's own weights, with a Kronecker product as the curvature."""
-    predict: float = 0.0
-    """Replicas repeat this share of the last step, and only the rest is coded."""
-    filter: float = 0.0
-    """Damps the directions on a matrix's longer side in which past gradients had under this share of the mean energy."""
-    spared: str = ""
-    """What a reset leaves alone: `carried`, `averages` or `tables`."""
     ramp: int = 0
-    """After a reset a table's steps rise to their full size in so many epochs."""
+    """After that, a table's steps rise to their full size in so many epochs. The product's take 10."""
 
     def mixed(self) -> list[tuple[str, int]]:
         """The code and the tokens of each contributor in the mix."""

@@ -188,6 +188,29 @@ fn an_owner_keeps_within_a_tight_limit_and_a_rate_of_zero() {
 }
 
 #[test]
+fn after_its_state_is_lost_adam_warms_up_in_ten_steps_and_muon_does_not() {
+    let model = small();
+    let mean = model.cut(&noise(model.parameters(), 1));
+    let shares = |shard: &Shard, first: u64| {
+        let both = [shard.clone(), shard.clone().without_warmup()].map(|shard| {
+            let (own, mut state) = (Vec::from_iter(shard.chunks().map(|at| mean[at as usize].clone())), None);
+            let moves = (first..first + 30).map(|number| {
+                let order = StepOrder { number, ..ORDER };
+                let (step, next) = model.step_shard(&shard, state.as_ref(), own.clone(), &order).unwrap();
+                state = Some(next);
+                rms(step[0].decode().into_values())
+            });
+            Vec::from_iter(moves)
+        });
+        Vec::from_iter(both[0].iter().zip(&both[1]).map(|(warmed, plain)| warmed / plain))
+    };
+    let (matrix, table) = (&model.shards()[0], &model.shards()[2]);
+    let late = shares(table, 100);
+    assert!((late[0] - 0.1).abs() < 1e-5 && late[10..].iter().all(|share| (share - 1.0).abs() < 1e-5), "{late:?}");
+    assert_eq!((shares(table, 1), shares(matrix, 100)), (vec![1.0; 30], vec![1.0; 30]));
+}
+
+#[test]
 fn a_faulty_owner_moves_no_weight_beyond_the_limit() {
     let model = reference_model();
     let all = |value| model.cut(&vec![value; model.parameters() as usize]);

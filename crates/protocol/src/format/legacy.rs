@@ -64,6 +64,8 @@ impl MedianNorm {
 
 #[cfg(test)]
 mod tests {
+    use swarmstep_tensor::{Model, Schedule};
+
     use super::*;
     use crate::types::norms::DEFAULT_FACTOR;
 
@@ -79,6 +81,18 @@ mod tests {
         let swarms = MedianNorm::of(lonely.into_iter().chain(crowded), None);
         assert!(MedianNorm::for_group(lonely, swarms).unwrap().rejects(norm(900.0, 1.0), DEFAULT_FACTOR));
         assert_eq!(MedianNorm::for_group(crowded, swarms), crowded);
+    }
+
+    #[test]
+    fn only_a_run_that_began_with_version_3003_warms_a_lost_shard_up() {
+        let model = Model::for_owners([("bias".to_owned(), vec![8])], Schedule::constant(1.0));
+        let mut charter = Charter { model, ..Charter::clone(&crate::fixtures::CHARTER) };
+        let warms_up = [3001, 3002, 3003].map(|version| {
+            charter.clauses.version = version;
+            let shard = charter.shards().remove(0);
+            shard != shard.clone().without_warmup()
+        });
+        assert_eq!(warms_up, [false, false, true]);
     }
 
     #[test]

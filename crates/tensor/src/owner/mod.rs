@@ -89,7 +89,7 @@ impl Model {
             place.copy_from_slice(order.clip.apply(self, index, chunk).values());
         }
         for (piece, averages) in shard.pieces.iter().zip(&mut averages) {
-            let rate = self.highest_rate(order.number) * piece.unit;
+            let rate = self.highest_rate(order.number) * piece.unit * shard.warmup(piece, steps, order.number);
             averages.turn_into_step(piece, &mut values[piece.span.clone()], rate as f32, steps, order.threads);
         }
         let mut sent = Vec::from_iter(shard.chunks().map(|_| None));

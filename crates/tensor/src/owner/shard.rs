@@ -17,6 +17,9 @@ const LONG_SHARD_CHUNKS: u64 = 8;
 const SHARDS_IN_A_MODEL: u64 = 400;
 /// Chunks are whole blocks of the codes, unless that makes shards long.
 const CHUNK_LEN_UNIT: usize = 256;
+/// Adam's first steps on noisy gradients are four times its later ones. So after a shard has lost its state, they rise
+/// to their full size over so many. See journal/lost-shards.md.
+const WARMUP_STEPS: u64 = 10;
 /// Measured by `examples/shard_costs.rs`.
 const NANOSECONDS_PER_VALUE: u64 = 8;
 /// Measured there too.
@@ -28,6 +31,7 @@ pub struct Shard {
     chunks: Range<u32>,
     /// In order, from its first value on. Averaged buffers come after the last.
     pub(super) pieces: Vec<Piece>,
+    warmup_steps: u64,
 }
 
 /// What a shard has of one trained tensor, or of one matrix in a stack.
@@ -77,6 +81,20 @@ impl Shard {
     pub fn state_bytes(&self) -> u64 {
         let averages: usize = self.pieces.iter().flat_map(Averages::lens_for).sum();
         ((self.trained_len() + averages) * size_of::<f32>()) as u64
+    }
+
+    /// As in a run that began before version 3003, where Adam takes full steps right after its state is lost.
+    pub fn without_warmup(self) -> Self {
+        Self { warmup_steps: 1, ..self }
+    }
+
+    /// The share of a full step that a piece takes in the run's step `number`, which is the last of its state's `steps`.
+    /// It is 1 for a state that is as old as the run, whose schedule has the warm-up.
+    pub(super) fn warmup(&self, piece: &Piece, steps: u64, number: u64) -> f64 {
+        match piece.rule {
+            Rule::Adam(_) => (steps as f64 / number.min(self.warmup_steps) as f64).min(1.0),
+            Rule::Muon(..) | Rule::Outer(_) => 1.0,
+        }
     }
 
     /// The pieces that have values in chunk `index`, and their places in it.
@@ -141,8 +159,8 @@ impl Model {
 
     fn shards_between(&self, cuts: &[u64]) -> Vec<Shard> {
         let chunk_len = self.chunk_len() as u64;
-        let mut shards: Vec<Shard> =
-            cuts.windows(2).map(|cut| Shard { chunks: cut[0] as u32..cut[1] as u32, pieces: Vec::new() }).collect();
+        let empty = |chunks| Shard { chunks, pieces: Vec::new(), warmup_steps: WARMUP_STEPS };
+        let mut shards = Vec::from_iter(cuts.windows(2).map(|cut| empty(cut[0] as u32..cut[1] as u32)));
         for (tensor, values) in self.trained_spans().flat_map(|(tensor, values)| self.unstacked(tensor, values)) {
             let first = cuts.partition_point(|cut| cut * chunk_len <= values.start) - 1;
             for at in (first..shards.len()).take_while(|&at| cuts[at] * chunk_len < values.end) {

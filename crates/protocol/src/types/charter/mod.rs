@@ -222,11 +222,13 @@ impl Charter {
 
     /// The model's shards. There are none unless owners run the optimizer, and no upgrade changes them.
     pub fn shards(&self) -> Vec<Shard> {
-        match self.model.steps_at_owners() {
+        let shards = match self.model.steps_at_owners() {
+            true if self.original().speaks_3003() => return self.model.shards(),
             true if self.original().speaks_3002() => self.model.shards(),
             true => self.model.shards_cutting_matrices(),
             false => Vec::new(),
-        }
+        };
+        shards.into_iter().map(Shard::without_warmup).collect()
     }
 
     /// The size of one whole group sum or update as it travels, or of the largest contribution.
