@@ -39,6 +39,32 @@ Each of the three causes made some uploads late, and the last upload sets the pa
 
 A friend's wait counts from its own start, and the promise from the last one's. A member that quits now also ends an upload that may be in a named set. That was not measured apart, and changes nothing in a lone group, whose members are all keepers.
 
+## The result
+
+On new seeds but for the deaths, with 200 online for 120 s in lexicon-400m, or 105 s at 32,768. The build had these changes, but not that day's mends of stalls, nor its later work on real peers.
+
+| | before, on other seeds | aim | reached |
+| --- | --- | --- | --- |
+| 8,192 samples, seeds 9201 to 9205 | 406 to 458 | 450 at worst | **406**, 422, 435, 448, 462 |
+| its worth | 0.20 to 0.22 | no less | 0.20 to 0.23 |
+| its uploads counted | | 90% in every class | **88** to 97% in all, and **86** to 99% for fibre and cable. **None** of DSL's few, and **half or less** of the slow machines' |
+| its classes' shares | | half or more | 1.0 to 1.5 for fibre and cable, and **under 0.1** for the slow machines. DSL carries no format in 8 s |
+| 32,768 samples, seed 9206 | 213, 215 | 220 on 110 MB | **219**, and 222 on seed 32. The bytes were not pursued |
+| club, fast-cards, forum, early-riser, seed 9201 | 86 to 88% | 85% of compute | 90, 87, 90 and 89% |
+| servers-by-night, friends, fibre-goes-to-bed | 74, 87 and 63% | 85% | **77, 75 and 74%** |
+| the longest epoch when a tenth die, seed 51 | 41 s | 35 s | 27 s, and **40 s** in an earlier trial whose deaths fell late in an epoch |
+| and when the fibre goes to bed | 115 s | 70 s | **78 s**, and 69 on seed 1 |
+
+`lunch-break` and `open-evening` were written after the changes. The pairs below share a seed, and **two of them are worse.**
+
+| share of compute; violations of promise 4 | before | after |
+| --- | --- | --- |
+| friends, seed 1 | 87%; 2 | 90%; 0 |
+| friends, seed 9201 | 83%; 2 | **75%**; 0 |
+| lunch-break, seeds 1 and 9201 | 80 and 79% | 87 and 82% |
+| open-evening, seed 1 | 68%; 4 | 71%; 1 |
+| open-evening, seed 9201 | 71%; 2 | **67%; 4** |
+
 ## What lost
 
 None of these was kept as a commit. Each is a line or two.
@@ -55,3 +81,13 @@ None of these was kept as a commit. Each is a line or two.
 
 - That the late uploads came from peers that cut late. Most had cut at once, when they heard of the seal.
 - That any late upload is worth dropping. Where compute sets the pace, trainers fill the next epoch during the wait, so it counts only as far as compute is to spare.
+
+## What stands in the way
+
+- **Newcomers still cost 1 to 2 s an epoch** at 8,192, which is the slowest seed's miss. Samples are to spare then, and the sums are late. We guess that dialable fibre sends them behind the state, and did not trace it.
+- **Sleepers.** A named member that freezes costs 2 to 3 s, and seed 9203 had six sleep.
+- **A fast uplink that goes first starves those who cannot reach it.** In `open-evening` on seed 1, two newcomers with no hole to the fibre got next to nothing for 20 s. That may be why seed 9201 is worse.
+- **One connection can stay slow.** In `friends` on seed 9201, after the crowd, DSL sent its parts to the fibre at a fraction of its speed, and six epochs took 24 s or more where 10 would do. That was not traced.
+- **The early riser is at its links' limit.** Only fewer bytes would help, and the state is sent as it is.
+- **A trainer begins no batch while its state is stepped in place,** though the state before would do. That is 0.7 s an epoch at 400M and 2.4 s at 1.3 billion, or up to 6% for fast cards (worked out).
+- **Second uploads can still reach a third epoch.** `one_epochs_second_uploads_do_not_cause_the_next_ones` failed so with these changes on an earlier base, by one peer's twelve samples. It passes with them on the present one, where its death falls at another moment.

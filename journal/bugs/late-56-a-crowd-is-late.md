@@ -34,3 +34,4 @@ Newcomers shared only a large state. So behind a founder who needs 67 s for one 
 
 `scenarios/uneven/friends.toml` now keeps the promise, since [scarce donors serve a fast uplink first](../late-uploads-and-late-seals.md). `early-riser` does so only if enough holes can be punched.
 On the three seeds whose chunks were counted, every donor in reach gave it 92% of its uplink, and those uplinks together need 56 to 68 s for the state.
+`open-evening`, where six join five on thin uplinks, broke it on both of two seeds.
