@@ -871,6 +871,7 @@ Another model, which wrote none of them, has since read those mends (8c1ff4c9 an
 | --- | --- | --- |
 | The checker, beside a pinned steward | Three of four voters who have lost their vote files are a lost quorum, as they are for the protocol. Before, it demanded that they go on | **Looser** in that one state, which now calls for `recover`. The swarm must still recover after that. [HANG 1760](bugs/hang-1760-four-storms-in-tiny-swarms.md) says why the protocol was not changed. Another model read it and **accepts** it: `Voters::suffice` had that rule before, and the checker now has the same |
 | The expected failures of HANG 1760 and LATE 1762 | The same cases must pass, in their own version and in the newest | Stricter |
+| The checker, for a steward in an open run | Its warrant needs three peers to name, and strangers no longer count among those. Case 378 had two trusted peers, and was blamed for lacking a quorum | **Looser** in that one state, which now calls for `recover`. No stranger may vote. Not yet checked by anybody else |
 | LATE 1660's expected failure | It must fail by a wait that the stranger names, where it failed by a silent one | Stricter |
 
 ## Since 6e012453

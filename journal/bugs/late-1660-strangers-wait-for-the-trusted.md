@@ -25,3 +25,4 @@ A stranger could prove its mark with the seal that it was told, but a peer that 
 ## Tests
 
 `strangers_who_were_further_than_any_trusted_peer_remembers_say_so_and_catch_up`, in `crates/lab/tests/known_issues.rs`, plays the first cause. It must fail with the wait named.
+`strangers_keep_up_though_the_trusted_uplinks_are_thin` plays the second.

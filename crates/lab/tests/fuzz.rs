@@ -14,19 +14,19 @@ const SEEDS: Range<u64> = 0..800;
 
 #[test]
 fn eight_hundred_storms_break_no_promise_and_every_swarm_recovers() {
-    assert_storms_pass(SEEDS, Case::draw);
+    assert_storms_pass(SEEDS, "", Case::draw);
 }
 
 /// For `make quick`.
 #[test]
 fn forty_storms_more_break_none() {
-    assert_storms_pass(SEEDS.end..SEEDS.end + 40, Case::draw);
+    assert_storms_pass(SEEDS.end..SEEDS.end + 40, "", Case::draw);
 }
 
 /// A seed draws these only on request, since about one in forty meets LATE 1660.
 #[test]
 fn nor_do_open_runs_with_few_trusted_peers() {
-    assert_storms_pass(0..150, |seed| {
+    assert_storms_pass(0..150, " --add open,few-trusted --without several-groups,old-version", |seed| {
         let mut features = Feature::drawn_by(seed);
         features.extend([Feature::Open, Feature::FewTrusted]);
         features.retain(|it| !matches!(it, Feature::SeveralGroups | Feature::OldVersion));
@@ -34,11 +34,12 @@ fn nor_do_open_runs_with_few_trusted_peers() {
     });
 }
 
-fn assert_storms_pass(seeds: Range<u64>, draw: fn(u64) -> Case) {
+/// With these `flags` the command draws the same cases.
+fn assert_storms_pass(seeds: Range<u64>, flags: &str, draw: fn(u64) -> Case) {
     let failures = Mutex::new(Vec::new());
     fuzz::for_each_seed(seeds, std::thread::available_parallelism().map_or(1, usize::from).min(16), |seed| {
         let failure = draw(seed).play().1;
-        failures.lock().unwrap().extend(failure.map(|it| format!("swarmstep lab fuzz --seeds {seed}: {it}")));
+        failures.lock().unwrap().extend(failure.map(|it| format!("swarmstep lab fuzz --seeds {seed}{flags}: {it}")));
     });
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{}", failures.join("\n"));

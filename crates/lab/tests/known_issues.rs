@@ -400,3 +400,14 @@ fn a_peer_keeps_a_checkpoint_that_it_has_fetched_from_the_other_side_of_a_forked
 fn a_holder_that_returns_just_as_the_voters_give_it_up_keeps_its_epochs() {
     play_known_case("LATE 1860", 110_003_346, "was back in time");
 }
+
+#[test]
+fn a_steward_with_one_other_voter_and_many_strangers_goes_on_after_a_recovery() {
+    crate::pinned::replay(&[378]);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 1660")]
+fn strangers_keep_up_though_the_trusted_uplinks_are_thin() {
+    play_known_case("LATE 1660", 294, "is at epoch");
+}

@@ -290,7 +290,8 @@ impl<'a> Holdings<'a> {
         let remembers = |name: &Name| present.get(name) == Some(&true);
         let quorums = Quorums::after(anchor, self.history, &self.keys, self.t);
         // A steward that has had no quorum since its start may be on an old disk, and it names three voters or more.
-        let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && peers.len() >= 3;
+        let trusted = peers.iter().filter(|name| self.peers.get(*name).is_none_or(|peer| !peer.is_stranger)).count();
+        let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && trusted >= 3;
         let forgetful = present.values().filter(|&&remembers| !remembers).count();
         let may_all_vote = forgetful < quorum(anchor.voters.len()) && !quorums.are_blocked_by(|name| !remembers(name));
         (present.len() == anchor.voters.len() && may_all_vote) || quorums.with_steward_if(can_sign).suffice(remembers)
