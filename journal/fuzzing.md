@@ -488,6 +488,23 @@ It is now the default, since QUIC does that. Of 667 simulated tests, four then w
 
 Those last three keep the order of TCP, and so do the tests whose subject is a message that waits behind chunks. With overtaking those pass without meeting their situation.
 
+## What a storm costs
+
+100,000 storms take some 90 hours of one core, so we profiled them at 6e012453. The profile is flat. No function has over 3.4%, the allocator has about 8% in all, and hashing under 2%. Most is the protocol's ticks, spread over all its state machines.
+So we changed no code, and built the same program in another way. These are one run each of seeds 103000100 to 103000113, side by side on a busy machine. All four printed the same.
+
+| build | seconds of one core, a storm |
+| --- | --- |
+| `--release` | 3.2 |
+| with mimalloc, by `LD_PRELOAD` | 2.8 |
+| with `-Cprofile-use` from 30 other storms, thin LTO and `-Ctarget-cpu=native` | 2.2 |
+| both | 1.8 |
+
+Large pages gained nothing. Over thousands of seeds the last build takes 2.2 to 2.5 s a storm. It needs `llvm-profdata` of the compiler's own LLVM, and two more builds, so it pays only for long hunts.
+
+The aim of 100,000 new seeds was missed by far, since the machine was shared. The first 6,000 had three failures: [LOST 1861](bugs/lost-1861-copy-from-a-forked-log.md), [HANG 1862](bugs/hang-1862-halt-taken-back-hides-a-resume.md) and [LATE 1860](bugs/late-1860-holder-returns-as-the-voters-give-up.md).
+One in thirty more failed as expected, by a known issue.
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

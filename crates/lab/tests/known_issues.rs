@@ -411,3 +411,8 @@ fn a_steward_with_one_other_voter_and_many_strangers_goes_on_after_a_recovery() 
 fn strangers_keep_up_though_the_trusted_uplinks_are_thin() {
     play_known_case("LATE 1660", 294, "is at epoch");
 }
+
+#[test]
+fn a_run_of_version_3000_resumes_though_a_later_halt_was_taken_back() {
+    crate::pinned::replay(&[110_006_284]);
+}

@@ -74,11 +74,11 @@ impl Course {
         let (resumes, stops): (Vec<_>, Vec<_>) =
             halts.into_iter().partition(|&at| list[at].change == Change::Halt(None));
         // Version 3000 has no withdrawal, and takes a halt back by a resume for the same epoch.
-        let takes_back = |at: usize| {
-            !charter.original().speaks_3001() && stops.iter().any(|&stop| stop < at && list[stop].from == list[at].from)
-        };
-        let last = resumes.into_iter().filter(|&at| !takes_back(at)).max()?;
-        let is_last_word = stops.iter().all(|&stop| stop < last || list[stop].from > list[last].from);
+        let takes_back =
+            |at: usize, stop: usize| !charter.original().speaks_3001() && stop < at && list[stop].from == list[at].from;
+        let last = resumes.iter().copied().filter(|&at| !stops.iter().any(|&stop| takes_back(at, stop))).max()?;
+        let mut standing = stops.iter().filter(|&&stop| !resumes.iter().any(|&at| takes_back(at, stop)));
+        let is_last_word = standing.all(|&stop| stop < last || list[stop].from > list[last].from);
         (is_last_word && self.onsets[last].is_none()).then_some(list[last].from)
     }
 
