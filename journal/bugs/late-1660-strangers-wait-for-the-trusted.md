@@ -12,7 +12,7 @@ Of 225 other seeds with attackers 6 failed, all with fewer than four trusted mac
 Of 400 more seeds with few trusted peers, eight failed by promise 4:
 
 - **The trusted have lost epochs that a stranger has told** (four). Its mark makes nobody skip, since it could be a lie. So it follows the run, but tells nothing and computes nothing until the run reaches that epoch. That took 4.6 minutes for 18 epochs.
-- **One trusted uplink of 6 to 11 Mbit/s serves everybody, and epochs take 3 s** (three). Seals wait for strangers only so long, so one of them is two epochs behind for a moment. All three had attackers.
+- **One trusted uplink of 6 to 11 Mbit/s serves everybody, and epochs take 3 s** (three). Seals wait for strangers only so long, so one of them is two epochs behind for a moment. All three had attackers. The ordinary seed 110008688, one of 7,000, shows the same with five trusted uplinks of 9 Mbit/s and no attacker.
 - **Only a stranger can be dialled** (one, by its record alone). Only trusted peers relay, so it does not join those who cannot be dialled, though the checker counts on that.
 
 ## Fix
