@@ -93,8 +93,9 @@ fn a_keeper_that_miscalculates_is_replaced_and_holds_no_epoch_up() {
     for dialable in [3, 5] {
         for faulty in 0..dialable {
             let played = recovers_with(&AT_OWNERS, (dialable, 2), &[faulty as usize], 20.0..60.0, false);
-            let replaced = Entry::Replaced { second_round: true, failing: Failing::Barren };
-            assert!(played.lines.iter().any(|line| line.entry == replaced), "{faulty} of {dialable} is not replaced");
+            let replaces =
+                |it: &Entry| matches!(it, Entry::Replaced { second_round: true, failing: Failing::Barren, .. });
+            assert!(played.lines.iter().any(|line| replaces(&line.entry)), "{faulty} of {dialable} is not replaced");
             let meanwhile = played.report.closed_at_s.iter().filter(|at_s| (20.0..60.0).contains(*at_s));
             assert!(meanwhile.count() >= 4, "{faulty} of {dialable}: {}", played.report);
         }

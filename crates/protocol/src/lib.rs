@@ -77,7 +77,7 @@ pub use crate::wire::action::{AccumulatorId, Action, JobId, ShardParts, Work};
 pub use crate::wire::assurance::Assurance;
 pub use crate::wire::event::{Event, Space};
 pub use crate::wire::message::{DecodeError, Lane, MAX_MESSAGE_BYTES, Message, Traffic};
-pub use crate::wire::note::{Activity, Note, Refusal, Stage, Wait};
+pub use crate::wire::note::{Activity, Milestone, Note, Refusal, Stage, Wait};
 pub use crate::wire::reason::{Demotion, Failing, Hold, RestartReason, SendClass};
 pub use crate::wire::start::{Start, StoredState};
 pub use crate::wire::version::{OLDEST_VERSION, VERSION};

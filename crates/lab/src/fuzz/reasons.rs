@@ -85,7 +85,7 @@ mod tests {
         let guests = line(Entry::Restarted { epoch: 1, reason: RestartReason::Guests });
         let mut reasons = Reasons::default();
         reasons.add(9, &[guests.clone(), guests.clone(), line(Entry::Online)]);
-        reasons.add(4, &[guests, line(Entry::Replaced { second_round: false, failing: Failing::Stuck })]);
+        reasons.add(4, &[guests, line(Entry::Replaced { second_round: false, owner: None, failing: Failing::Stuck })]);
         reasons.add(2, &[]);
         let table = reasons.to_string();
         let rows = Vec::from_iter(table.lines().map(|row| Vec::from_iter(row.split_whitespace()).join(" ")));

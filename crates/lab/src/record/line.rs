@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Demotion, Failing, Hold, RestartReason, SendClass, Stage};
+use swarmstep_protocol::{Demotion, Failing, Hold, Milestone, RestartReason, SendClass, Stage};
 
 use super::{Digest, Listing};
 use crate::scenario::{Activity, Attack, Deed};
@@ -144,7 +144,9 @@ pub enum Entry {
     /// That round has its update, and waits for stragglers.
     Held { epoch: u64, reason: Hold },
     /// The peer, as a key's host, has given an owner's chunks to others in mid-round.
-    Replaced { second_round: bool, failing: Failing },
+    Replaced { second_round: bool, owner: Option<Name>, failing: Failing },
+    /// The peer has done a part of a large model's close.
+    Passed { epoch: u64, milestone: Milestone },
     /// The peer gives up the round for which it proposes, and musters another.
     Restarted { epoch: u64, reason: RestartReason },
     /// The peer turns from a leader to the next in line, by its own judgement.

@@ -112,7 +112,10 @@ impl Entry {
             Note::Mustered { epoch, size } => Self::Mustered { epoch: epoch.0, size },
             Note::Reached { epoch, stage } => Self::Reached { epoch: epoch.0, stage },
             Note::Held { epoch, reason } => Self::Held { epoch: epoch.0, reason },
-            Note::Replaced { second_round, failing } => Self::Replaced { second_round, failing },
+            Note::Replaced { second_round, ref owner, failing } => {
+                Self::Replaced { second_round, owner: Some(name_of(owner)), failing }
+            }
+            Note::Passed { epoch, milestone } => Self::Passed { epoch: epoch.0, milestone },
             Note::Restarted { epoch, reason } => Self::Restarted { epoch: epoch.0, reason },
             Note::Demoted { second_round, reason } => Self::Demoted { second_round, reason },
             Note::FirstSent(class) => Self::FirstSent { class },

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt;
 
+use swarmstep_protocol::Milestone;
+
 use crate::record::{Entry, Line, Name};
 use crate::report::{Phase, Phased};
 use crate::scenario::Activity;
@@ -15,6 +17,8 @@ pub(super) enum Step {
     /// From the last seal. Of the contributors that the seal counts, as is the next.
     Cut,
     Uploaded,
+    /// From the machine's last milestone, or else from the last seal.
+    Passed(Milestone),
     /// Of the groups' leaders, from naming the contributions until the owners' vouchers are in.
     Summed,
     /// From the draft until it begins to step.
@@ -28,6 +32,14 @@ impl fmt::Display for Step {
             Self::Matched => "found its group",
             Self::Cut => "cut and encoded",
             Self::Uploaded => "uploaded",
+            Self::Passed(Milestone::Asked) => "an owner was asked to sum",
+            Self::Passed(Milestone::Summed) => "an owner had summed",
+            Self::Passed(Milestone::Fed) => "an owner had sent its sums",
+            Self::Passed(Milestone::Gathered) => "a keeper had all sums",
+            Self::Passed(Milestone::Stepped) => "a keeper had stepped",
+            Self::Passed(Milestone::Drafted) => "heard of the draft",
+            Self::Passed(Milestone::Fetched) => "had it before the seal",
+            Self::Passed(Milestone::Rehearsed) => "a decider had applied it",
             Self::Summed => "its group summed",
             Self::Fetched => "had the update and the seal",
             Self::Applied => "applied the update",
@@ -59,6 +71,7 @@ pub(super) fn finishes<'a>(lines: &'a [Line], epochs: &[Phased]) -> BTreeMap<Ste
     let (mut all, mut seen) = (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), HashSet::new());
     let mut uploads: HashMap<&Name, (usize, f64)> = HashMap::new();
     let mut began_s: HashMap<(&Name, Step), f64> = HashMap::new();
+    let mut passed_s: HashMap<(&Name, usize), f64> = HashMap::new();
     for line @ &Line { t, .. } in lines {
         let Some(peer) = &line.peer else { continue };
         let mut finish = |step: Step, place: usize, from_s: f64, at_s: f64| {
@@ -77,6 +90,11 @@ pub(super) fn finishes<'a>(lines: &'a [Line], epochs: &[Phased]) -> BTreeMap<Ste
             }
             Entry::Doing { activity: Activity::Contributing, on: false } => {
                 uploads.remove(peer).into_iter().for_each(|(place, cut_s)| finish(Step::Uploaded, place, cut_s, t));
+            }
+            &Entry::Passed { epoch, milestone } => {
+                let Some(place) = epochs.iter().position(|it| it.sealed.epoch == epoch) else { continue };
+                let from_s = passed_s.insert((peer, place), t).unwrap_or(epochs[place].began_at_s);
+                finish(Step::Passed(milestone), place, from_s, t);
             }
             Entry::Doing { activity: Activity::Proposing, on: true } => _ = began_s.insert((peer, Step::Summed), t),
             Entry::Doing { activity: Activity::Proposing, on: false } => {

@@ -295,8 +295,8 @@ impl GroupLeader {
             let left = if has_role { LEFT_BESIDE_A_ROLE } else { 1.0 };
             word.shrinkage.map_or(uplink, |it| plan.info(seat).capacity.limit(uplink, it * left))
         };
-        for failing in self.reducer.staff_limited(cx, candidates, limit) {
-            cx.note(Note::Replaced { second_round: false, failing });
+        for (seat, failing) in self.reducer.staff_limited(cx, candidates, limit) {
+            cx.note(Note::Replaced { second_round: false, owner: plan.contact(seat).id.key, failing });
         }
         let seated = self.entries.iter().filter(|(_, entry)| entry.seat.is_some());
         self.outliers.judge(cx, seated.map(|(peer, entry)| (peer.key, entry.check_in.entry.norms.past)), word);

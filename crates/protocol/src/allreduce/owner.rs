@@ -325,6 +325,15 @@ impl Owner {
         self.sums.as_ref().map(|(sums, _)| sums)
     }
 
+    pub fn has_set(&self) -> bool {
+        self.set.is_some()
+    }
+
+    /// Of how many inputs it has all its chunks.
+    pub fn whole_inputs(&self) -> usize {
+        self.holding.as_ref().map_or(0, |holding| holding.inputs.len())
+    }
+
     /// Whether the named set has this input.
     pub fn is_named(&self, input: Hash) -> bool {
         self.set.as_ref().is_some_and(|set| set.inputs.contains(&input))

@@ -182,7 +182,7 @@ impl Reducer {
 
     /// Deals the chunks among `candidates`, or to the proposer if there are none. A named set lapses as soon as an owner
     /// lacks an input that is not awaited. Gives the failing of each owner that is replaced in mid-round.
-    pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
+    pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<(Seat, Failing)> {
         self.staff_limited(cx, candidates, |_, uplink| uplink)
     }
 
@@ -192,7 +192,7 @@ impl Reducer {
         cx: &Context,
         candidates: Vec<(Seat, BytesPerSecond)>,
         limit: impl Fn(Seat, BytesPerSecond) -> BytesPerSecond,
-    ) -> Vec<Failing> {
+    ) -> Vec<(Seat, Failing)> {
         let chunks = cx.charter.model.gradient_chunks();
         let deal = if cx.charter.upload_formats().next().is_some() { Layout::deal_small_parts } else { Layout::deal };
         self.staff_by(cx, candidates, |candidates, before| {
@@ -206,7 +206,7 @@ impl Reducer {
         cx: &Context,
         mut candidates: Vec<(Seat, BytesPerSecond)>,
         deal: impl FnOnce(&Candidates, Option<&Layout>) -> Layout,
-    ) -> Vec<Failing> {
+    ) -> Vec<(Seat, Failing)> {
         let mut failings = Vec::new();
         self.eviction.note_speeds(&candidates);
         if self.churn != Churn::Low {
@@ -227,7 +227,7 @@ impl Reducer {
         if std::mem::take(&mut self.is_stale) || candidates != self.candidates {
             let replaced =
                 self.slices.keys().filter(|seat| self.fixed && candidates.iter().all(|(other, _)| other != *seat));
-            failings.extend(replaced.map(|&seat| self.eviction.failing_of(seat).unwrap_or(Failing::Gone)));
+            failings.extend(replaced.map(|&seat| (seat, self.eviction.failing_of(seat).unwrap_or(Failing::Gone))));
 
             let before = self.layout().filter(|_| self.fixed);
             let layout = deal(&candidates, before);

@@ -6,6 +6,7 @@
 
 mod absentees;
 mod ending;
+mod milestones;
 mod push;
 mod restart;
 mod roles;
@@ -51,7 +52,7 @@ use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::types::timing::SILENCE;
 use crate::wire::message::{Lag, Level, Turnout};
-use crate::wire::note::{Activity, Note, Stage};
+use crate::wire::note::{Activity, Milestone, Note, Stage};
 
 /// A round that has shown no majority of its deciders for this long is given up. It is time enough to go past three
 /// silent leaders.
@@ -120,6 +121,7 @@ pub(crate) struct Round {
     bequest: Option<Draft>,
     /// As last told to the user.
     stage: Option<Stage>,
+    milestones: [bool; Milestone::ALL.len()],
     stepped_down: bool,
     /// Once it has been evicted, whether it was still taking chunks at a good pace.
     was_only_busy: Option<bool>,
@@ -177,6 +179,7 @@ impl Round {
             redrafted: false,
             bequest: None,
             stage: None,
+            milestones: Default::default(),
             stepped_down: false,
             was_only_busy: None,
             has_collapsed: false,
@@ -431,6 +434,9 @@ impl Round {
         self.report_to_decider(cx, replica, exchange);
         let outcome = self.decide(cx, status, replica);
         self.note_stage(cx);
+        if cx.is_heavy() {
+            self.note_milestones(cx, replica, exchange);
+        }
         outcome
     }
 

@@ -66,6 +66,41 @@ pub enum Stage {
     Proposed,
 }
 
+/// What one peer has done towards an epoch's close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Milestone {
+    /// As an owner in its group, it has been told which contributions to sum.
+    Asked,
+    /// It has summed all its chunks of them.
+    Summed,
+    /// The second level has taken those sums.
+    Fed,
+    /// As a keeper, it has its shards of every group's sum.
+    Gathered,
+    /// It has stepped them, and signed.
+    Stepped,
+    /// It has heard of the draft.
+    Drafted,
+    /// It has all of the draft, ahead of the seal.
+    Fetched,
+    /// As a decider, it knows the state that the draft leads to.
+    Rehearsed,
+}
+
+impl Milestone {
+    pub(crate) const ALL: [Self; 8] = [
+        Self::Asked,
+        Self::Summed,
+        Self::Fed,
+        Self::Gathered,
+        Self::Stepped,
+        Self::Drafted,
+        Self::Fetched,
+        Self::Rehearsed,
+    ];
+}
+
 /// What a peer waits for, before it tells its user any epoch or trains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -183,6 +218,8 @@ pub enum Note {
     Replaced {
         /// Whether in the second round, and not in a group.
         second_round: bool,
+        /// Whose.
+        owner: PeerKey,
         /// Why.
         failing: Failing,
     },
@@ -316,6 +353,13 @@ pub enum Note {
         epoch: Epoch,
         /// The stage.
         stage: Stage,
+    },
+    /// This peer has passed a milestone. Said only where owners step a large model.
+    Passed {
+        /// The epoch being closed.
+        epoch: Epoch,
+        /// Which.
+        milestone: Milestone,
     },
     /// The round for which this peer proposes has its update, and waits for stragglers.
     Held {

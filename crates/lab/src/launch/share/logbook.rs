@@ -64,7 +64,7 @@ impl<'a> Logbook<'a> {
             }
             _ => {}
         }
-        use Entry::{Decider, Doing, Footprint, Grouped, Loss, Matched, Reached, Usage};
+        use Entry::{Decider, Doing, Footprint, Grouped, Loss, Matched, Passed, Reached, Usage};
         self.is_urgent |= !matches!(
             line.entry,
             Decider { .. }
@@ -73,6 +73,7 @@ impl<'a> Logbook<'a> {
                 | Grouped { .. }
                 | Loss { .. }
                 | Matched { .. }
+                | Passed { .. }
                 | Reached { .. }
                 | Usage(_)
         );

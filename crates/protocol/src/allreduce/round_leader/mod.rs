@@ -366,8 +366,8 @@ impl RoundLeader {
                 .staff_by(cx, candidates, |able, before| keepers.deal(plan, self.dropouts.churn, able, before)),
             None => self.sum.reducer.staff(cx, candidates),
         };
-        for failing in failings {
-            cx.note(Note::Replaced { second_round: true, failing });
+        for (seat, failing) in failings {
+            cx.note(Note::Replaced { second_round: true, owner: plan.contact(seat).id.key, failing });
         }
     }
 
