@@ -260,3 +260,9 @@ The mean epoch's phases: computing 1.8, uploading 1.8, gathering 7.9, drafting 1
 - **Sound owners are replaced again:** 38 and 20 as collapsed, where the last run had about ten, and 143 and 293 shards were reset. Dialable fibre's network threads run 80% of the time while groups sum. That may be the cause of the first point.
 - **Undialable fibre still sums nothing,** and waits for 56% of an epoch.
 - The first epoch still takes a minute.
+
+## The fourth questions
+
+The simulator has the same 800 peers close an epoch in 8 to 11 s, with or without a limit of one core on fibre's network thread, and replaces no sound owner. One machine holds fifty real peers of this size, and
+the fault needs groups of 128. So the record now has each owner's milestones. **With 400 real peers, whose groups are as large as those of 800: which owners and keepers are late, what do their network threads
+spend their time on, and why do sound links seem to collapse?** Then, with the remedies: do they gain on the same machines, at 800 too?
