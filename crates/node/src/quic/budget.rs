@@ -47,6 +47,8 @@ const HEADROOM: f64 = 2.0;
 pub(super) const HEAVY_LOSS: f64 = 0.12;
 /// Fewer lost packets than this may be bad luck, whatever their share.
 const HEAVY_LOSS_PACKETS: u64 = 8;
+/// An overflow may have been in its receivers' routers. It is forgotten once so many times as many are being sent to.
+const WIDER: usize = 3;
 /// A connection that has sent nothing for this long, in round trips and at least, has stalled and gives up its share.
 const STALLED_AFTER: (u32, Duration) = (2, Duration::from_millis(200));
 
@@ -92,11 +94,12 @@ struct Round {
     has_overflowed: bool,
 }
 
-/// When the router's queue last overflowed, and at what rate.
+/// When the router's queue last overflowed, at what rate, and how many connections had bulk to send.
 #[derive(Clone, Copy, Debug)]
 struct Overflow {
     at: Instant,
     bytes_per_s: f64,
+    senders: usize,
 }
 
 /// A packet that has been acknowledged.
@@ -255,12 +258,12 @@ impl Budget {
         let (rate, target) = (self.bytes_per_s, self.target());
         let base_s = round.base_s().max(1e-3);
         let has_its_share = carried >= KEPT_SHARE * self.line_bytes_per_s;
-        self.overflow.take_if(|_| self.losses.are_random());
+        self.overflow.take_if(|it| self.losses.are_random() || self.senders.len() >= WIDER * it.senders);
         if round.has_heavy_loss() {
             return DEEPEST_CUT;
         }
         if round.has_overflowed && 2.0 * carried >= KEPT_SHARE * self.line_bytes_per_s {
-            self.overflow = Some(Overflow { at: now, bytes_per_s: rate });
+            self.overflow = Some(Overflow { at: now, bytes_per_s: rate, senders: self.senders.len().max(1) });
             return DEEPEST_CUT;
         }
         // Half of the change that would bring the queue to its target, since the round saw some of the last rate too.
