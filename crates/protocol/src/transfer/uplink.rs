@@ -49,9 +49,11 @@ const RECOVERY: Duration = ms(3000);
 /// The chunks that were acknowledged very late, since any was prompt.
 struct Delays {
     receivers: BTreeSet<PeerId>,
-    bytes: u64,
-    since: Time,
+    since: Mark,
 }
+
+/// A moment, and how many bytes had been acknowledged by then.
+type Mark = (Time, u64);
 
 struct Flight {
     ticket: Ticket,
@@ -60,6 +62,8 @@ struct Flight {
     /// What it takes of the window: as much as a full chunk of its kind.
     room_bytes: u64,
     sent: Time,
+    /// [`Uplink::acked_bytes`] then.
+    acked_before: u64,
     /// How many were on their way to its receiver then, itself included.
     load: usize,
     /// Whether its receiver is taken to have a good downlink, so that a delay says something of this link.
@@ -91,6 +95,9 @@ pub(crate) struct Uplink {
     /// When this busy spell began, and what it has sent.
     spell: (Time, u64),
     acked_at: Option<Time>,
+    /// All that has been acknowledged, and what had been by `prompt_at`.
+    acked_bytes: u64,
+    acked_by_prompt: u64,
     /// When a chunk last got through without meeting a queue.
     prompt_at: Time,
     delays: Option<Delays>,
@@ -209,13 +216,12 @@ impl Uplink {
         if took <= 2 * expected {
             self.delays = None;
         } else if flight.telling && took > VERY_LATE * expected + cx.inbound_head_of_line(from) {
-            let since = flight.sent.max(self.prompt_at);
-            let delays = self.delays.get_or_insert(Delays { receivers: BTreeSet::new(), bytes: 0, since });
-            delays.receivers.insert(from);
-            delays.bytes += flight.bytes;
-            if let Some(Delays { bytes, since, .. }) = self.delays.take_if(|delays| delays.receivers.len() >= WITNESSES)
-            {
-                self.speed.collapse(since, cx.now, bytes);
+            let since = (flight.sent, flight.acked_before).max((self.prompt_at, self.acked_by_prompt));
+            self.delays.get_or_insert(Delays { receivers: BTreeSet::new(), since }).receivers.insert(from);
+            // Right after a prompt chunk, the late ones have their receivers to blame.
+            let is_proof = |it: &mut Delays| it.receivers.len() >= WITNESSES && cx.now - it.since.0 > expected;
+            if let Some(Delays { since: (since, acked_before), .. }) = self.delays.take_if(is_proof) {
+                self.speed.collapse(since, cx.now, self.acked_bytes - acked_before);
                 self.breadth.narrow();
                 self.spell = (flight.sent.min(since), 0);
             }
@@ -370,7 +376,16 @@ impl Uplink {
         }
         let (flights, room_bytes) = (self.flights.entry(to.id).or_default(), cx.charter.queued_bytes(&payload));
         let load = flights.list.len() + 1;
-        flights.list.push_back(Flight { ticket, label, bytes, room_bytes, sent: cx.now, load, telling });
+        flights.list.push_back(Flight {
+            ticket,
+            label,
+            bytes,
+            room_bytes,
+            sent: cx.now,
+            acked_before: self.acked_bytes,
+            load,
+            telling,
+        });
         flights.room_bytes += room_bytes;
         flights.oldest = flights.list[0].sent;
         cx.send_with(to, Message::Chunk(ticket, label), Some(payload));
@@ -402,8 +417,9 @@ impl Uplink {
                 self.speed.had_slack(cx.now);
             }
             self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
+            self.acked_bytes += flight.bytes;
             if took <= self.prompt_time(cx) {
-                self.prompt_at = cx.now;
+                (self.prompt_at, self.acked_by_prompt) = (cx.now, self.acked_bytes);
             }
             if cx.is_behind() && self.speed().0 > 0 {
                 // It would time its own processor.
