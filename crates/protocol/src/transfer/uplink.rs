@@ -303,7 +303,8 @@ impl Uplink {
         if at > cx.now && self.flights.len() < WITNESSES {
             cx.wake_by(at);
         }
-        at <= cx.now
+        // The link may be slower just now than it was measured to be, and pieces do not measure it.
+        at <= cx.now && 2 * self.flights.values().map(|flights| flights.room_bytes).sum::<u64>() < self.window(cx)
     }
 
     /// How many chunks are on their way to `peer`, or `None` if it has stalled.
