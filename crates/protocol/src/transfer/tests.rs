@@ -198,3 +198,36 @@ fn answers_that_wait_behind_their_senders_chunks_do_not_lower_the_speed() {
     };
     assert_eq!([true, false].map(keeps_speed), [true, false]);
 }
+
+#[test]
+fn a_link_that_has_slowed_is_read_by_all_that_it_has_carried() {
+    let (mut cx, mut uplink, tickets) = sending_to(3, Uplink::send);
+    let chunk = chunks(1.0).remove(0);
+    // These are late, and not very.
+    (0..150).for_each(|_| uplink.send(&mut cx, peer(4).into(), Label::Filler, chunk.clone()));
+    cx.set_time(cx.now + ms(1000));
+    (5..155).for_each(|ticket| _ = uplink.acknowledged(&mut cx, peer(4), Ticket(ticket)));
+    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&mut cx, peer(from), ticket));
+    assert_eq!(uplink.speed().bytes_in(ms(4000)).div_ceil(chunk.bytes()), 153);
+}
+
+#[test]
+fn late_chunks_just_after_a_prompt_one_neither_lower_the_speed_nor_raise_it() {
+    let (mut cx, mut uplink, tickets) = sending_to(30, Uplink::send);
+    let before = uplink.speed();
+    uplink.send(&mut cx, peer(31).into(), Label::Filler, chunks(1.0).remove(0));
+    cx.set_time(cx.now + ms(10));
+    assert!(uplink.acknowledged(&mut cx, peer(31), Ticket(32)).is_some());
+    cx.set_time(cx.now + ms(1));
+    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&mut cx, peer(from), ticket));
+    assert_eq!(uplink.speed(), before);
+}
+
+#[test]
+fn a_link_whose_chunks_do_not_arrive_is_not_drained_though_they_have_had_the_time() {
+    let is_drained = |receivers| {
+        let (mut cx, uplink, _) = sending_to(receivers, Uplink::send_to_anyone);
+        uplink.is_drained(&mut cx)
+    };
+    assert_eq!([4, 30].map(is_drained), [true, false]);
+}

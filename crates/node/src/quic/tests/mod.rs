@@ -2,6 +2,7 @@
 
 mod epochs;
 mod line;
+mod overflows;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
