@@ -542,6 +542,8 @@ impl Peer {
             let upload = means.upload(self.cx.charter.upload_bytes(parts[1].format)) + means.encoding.get();
             Some(round.next_close_in(self.cx.now, seal_in)?.saturating_sub(upload)).filter(|&cut_in| cut_in <= seal_in)
         });
+        // To encode would take the cores from what holds the seal up.
+        let next_cut_in = next_cut_in.filter(|_| !round.is_awaited(self.cx.now));
         let (outlook, window) = (round.outlook_for_cut(self.cx.now), round.window_end().map(|at| at - self.cx.now));
         // The last round's forecast counted on all of them, and so asks for no top-up.
         let outlook = if self.training.has_more_than_it_has_cut() { round.outlook(self.cx.now) } else { outlook };

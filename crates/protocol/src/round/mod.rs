@@ -533,6 +533,13 @@ impl Round {
         self.outlook(now) != Outlook::Drafted && self.member.contributions.left() > 0
     }
 
+    /// Whether the swarm still waits for this peer's parts or its sums.
+    pub fn is_awaited(&self, now: Time) -> bool {
+        let Member { contributions, owner, is_awaited, .. } = &self.member;
+        let is_summing = owner.has_set() && !owner.slice().is_empty() && owner.vouched().is_none();
+        self.outlook(now) != Outlook::Drafted && (is_summing || *is_awaited && contributions.left() > 0)
+    }
+
     /// Whether the sums are under way, and would have to be done again without this peer.
     pub fn counts_on_this_peer(&self, now: Time) -> bool {
         let owns = |owner: &Owner| !owner.slice().is_empty();
