@@ -36,8 +36,7 @@ use crate::wire::message::{
 };
 use crate::wire::note::{Note, Refusal};
 
-/// The part of its capacity that a leader or a decider has for sums, and again a strong peer, which keeps shards and passes
-/// the update on. The real owners that fell behind were those.
+/// The part of its capacity that a leader or a decider has for sums. Most real owners that fell behind were leaders.
 const LEFT_BESIDE_A_ROLE: f64 = 0.7;
 const MAX_COMPLAINTS: usize = 64;
 /// An owner that cannot feed the second round for this long is replaced, as the fault may be its own.
@@ -291,11 +290,9 @@ impl GroupLeader {
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_barren(|seat| word.ask.exclude.contains(&Hash(plan.contact(seat).id.key.0)));
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
-        let strong = plan.strong_uplink(self.group);
         let limit = |seat, uplink| {
             let has_role = plan.contact(seat).id == cx.me.id || plan.deciders.contains(&seat);
-            let serves = plan.info(seat).uplink.0 >= strong;
-            let left = LEFT_BESIDE_A_ROLE.powi(i32::from(has_role) + i32::from(serves));
+            let left = if has_role { LEFT_BESIDE_A_ROLE } else { 1.0 };
             word.shrinkage.map_or(uplink, |it| plan.info(seat).capacity.limit(uplink, it * left))
         };
         for (seat, failing) in self.reducer.staff_limited(cx, candidates, limit) {
