@@ -69,6 +69,8 @@ pub(super) struct Budget {
     was_busy: bool,
     /// The connections that have bulk to send, and when each will count as stalled.
     senders: FxHashMap<u64, Instant>,
+    /// How many they were when this round began.
+    senders_before: usize,
     /// The rate that each connection's bytes in flight stand for, and when it will count as stalled.
     uses: FxHashMap<u64, (f64, Instant)>,
     used_bytes_per_s: f64,
@@ -124,6 +126,7 @@ impl Default for Budget {
             has_filled_line: false,
             was_busy: false,
             senders: FxHashMap::default(),
+            senders_before: 0,
             uses: FxHashMap::default(),
             used_bytes_per_s: 0.0,
             round: None,
@@ -204,6 +207,7 @@ impl Budget {
             self.uses.retain(|_, (_, stalled_at)| *stalled_at > now);
             self.used_bytes_per_s = self.uses.values().map(|(bytes_per_s, _)| bytes_per_s).sum();
             self.adjust(now, &round);
+            self.senders_before = self.senders.len();
         }
     }
 
@@ -263,7 +267,11 @@ impl Budget {
             return DEEPEST_CUT;
         }
         if round.has_overflowed && 2.0 * carried >= KEPT_SHARE * self.line_bytes_per_s {
-            self.overflow = Some(Overflow { at: now, bytes_per_s: rate, senders: self.senders.len().max(1) });
+            self.overflow = Some(Overflow {
+                at: now,
+                bytes_per_s: rate,
+                senders: self.senders.len().min(self.senders_before).max(1),
+            });
             return DEEPEST_CUT;
         }
         // Half of the change that would bring the queue to its target, since the round saw some of the last rate too.
