@@ -30,7 +30,7 @@ use crate::types::receipt::{Receipt, ReceiptError, Set, Terms};
 use crate::types::roster::PeerInfo;
 use crate::types::schedule::{Arrival, Means, Patience, Schedule};
 use crate::types::time::{Time, ms};
-use crate::types::timing::SILENCE;
+use crate::types::timing::{HEARTBEAT, SILENCE};
 use crate::wire::message::{
     Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, Screening, View,
 };
@@ -126,6 +126,7 @@ pub(crate) struct GroupLeader {
     /// For the named set, with its stamp.
     receipt: Option<(Hash, Receipt)>,
     named_at: Time,
+    told_late_at: Time,
 }
 
 impl GroupLeader {
@@ -146,6 +147,7 @@ impl GroupLeader {
             excluded: Vec::new(),
             receipt: None,
             named_at: cx.now,
+            told_late_at: cx.now,
         }
     }
 
@@ -301,7 +303,21 @@ impl GroupLeader {
         let seated = self.entries.iter().filter(|(_, entry)| entry.seat.is_some());
         self.outliers.judge(cx, seated.map(|(peer, entry)| (peer.key, entry.check_in.entry.norms.past)), word);
         self.reduce(cx, word);
+        // One that was given chunks in the middle of a sum is late through no fault of its own.
+        if word.shrinkage.is_some() && self.reducer.dealt_at() < self.named_at {
+            self.tell_late_owners(cx, plan);
+        }
         self.notify(cx, plan, view, word);
+    }
+
+    /// Has the owners that hold the sum up claim a smaller capacity, a few times a second.
+    fn tell_late_owners(&mut self, cx: &mut Context, plan: &Plan) {
+        let late = self.reducer.late_owners(cx).filter(|_| cx.now - self.told_late_at >= HEARTBEAT / 4);
+        let Some((owners, time)) = late else { return };
+        self.told_late_at = cx.now;
+        for seat in owners {
+            cx.send_in(plan.id, plan.contact(seat), RoundMessage::Late(time.into()));
+        }
     }
 
     /// Counts on the uploads that will end within the head start.

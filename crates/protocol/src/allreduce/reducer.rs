@@ -16,7 +16,7 @@ use crate::types::plan::Plan;
 use crate::types::receipt;
 use crate::types::receipt::{ReceiptError, Set, Voucher};
 use crate::types::time::Time;
-use crate::types::timing::{SILENCE, work_patience};
+use crate::types::timing::{HEARTBEAT, SILENCE, work_patience};
 use crate::wire::message::{Churn, Holding, Orders};
 use crate::wire::note::Refusal;
 use crate::wire::reason::Failing;
@@ -53,6 +53,8 @@ pub(crate) struct Reducer {
     allowance: Allowance<{ 4 * MAX_HELD }>,
     /// Since when some owners have vouched for the set, and others have not.
     uneven_since: Option<Time>,
+    /// Since when three in four have.
+    mostly_since: Option<Time>,
     /// When a chunk last moved. What senders said before then was of other owners.
     dealt_at: Time,
 }
@@ -76,6 +78,7 @@ impl Reducer {
             holdings: BTreeMap::new(),
             allowance: Allowance::default(),
             uneven_since: None,
+            mostly_since: None,
             dealt_at: Time::default(),
         }
     }
@@ -248,14 +251,25 @@ impl Reducer {
         self.eviction.bar_stuck(cx, suspect, &self.candidates);
     }
 
+    fn yet_to_vouch(&self, set: &Set) -> Vec<Seat> {
+        let id = set.id();
+        let has_vouched =
+            |seat: &Seat| self.holdings.get(seat).and_then(|it| it.voucher.as_ref()).is_some_and(|it| it.set == id);
+        self.slices.keys().copied().filter(|seat| !has_vouched(seat)).collect()
+    }
+
+    /// The owners that are still summing a heartbeat after most were done, and how long ago that was.
+    pub fn late_owners(&mut self, cx: &Context) -> Option<(Vec<Seat>, Duration)> {
+        let late = self.yet_to_vouch(self.set.as_ref()?);
+        self.mostly_since = (4 * late.len() <= self.slices.len()).then(|| self.mostly_since.unwrap_or(cx.now));
+        Some((late, cx.since(self.mostly_since?))).filter(|(_, time)| *time >= HEARTBEAT)
+    }
+
     /// Bars the owners that have not vouched for the set long after another has. Where none has, all may be slow.
     /// Each has the time for its sums, and the time for any `other_work`.
     pub fn bar_overdue(&mut self, cx: &Context, plan: &Plan, other_work: impl Fn(&Layout, Seat) -> Duration) {
         let (Some(set), Some(layout)) = (&self.set, &self.layout) else { return };
-        let id = set.id();
-        let has_vouched =
-            |seat: &Seat| self.holdings.get(seat).and_then(|it| it.voucher.as_ref()).is_some_and(|it| it.set == id);
-        let late: Vec<Seat> = self.slices.keys().copied().filter(|seat| !has_vouched(seat)).collect();
+        let late = self.yet_to_vouch(set);
         if late.is_empty() || late.len() == self.slices.len() || !set.inputs.iter().all(|&it| self.is_complete(it)) {
             return self.uneven_since = None;
         }
@@ -335,7 +349,7 @@ impl Reducer {
     }
 
     pub fn name(&mut self, set: Option<Set>) {
-        (self.set, self.uneven_since) = (set, None);
+        (self.set, self.uneven_since, self.mostly_since) = (set, None, None);
     }
 
     /// Every owner's voucher for the named set, once they cover it, and the sum that they name.
@@ -360,6 +374,25 @@ mod tests {
         reducer.fix();
         reducer.staff(&cx, vec![(Seat(0), BytesPerSecond(1000)), (Seat(1), BytesPerSecond(1000))]);
         assert_eq!(reducer.owners().len(), 2);
+    }
+
+    #[test]
+    fn owners_are_late_from_a_heartbeat_after_three_in_four_have_vouched() {
+        let late_after = |vouched: u32, millis| {
+            let (mut cx, mut reducer) = (context(peer(0)), Reducer::new(Seat(0), None));
+            let set = Set { inputs: Vec::new(), divisor: None };
+            reducer.slices = (0..8).map(|seat| (Seat(seat), SliceId::of(&[]))).collect();
+            for seat in 0..vouched {
+                let voucher = Some(Voucher::sign(peer(seat).key, set.id(), [].into(), &*cx.signer));
+                reducer.holdings.insert(Seat(seat), Holding { slice: SliceId::of(&[]), inputs: Vec::new(), voucher });
+            }
+            reducer.name(Some(set));
+            assert_eq!(reducer.late_owners(&cx), None);
+            cx.now = cx.now + ms(millis);
+            reducer.late_owners(&cx)
+        };
+        assert_eq!([late_after(5, 1200), late_after(6, 900)], [None, None]);
+        assert_eq!(late_after(6, 1200), Some((vec![Seat(6), Seat(7)], ms(1200))));
     }
 
     /// After how many seconds one of nine owners is replaced, if its uplink falls tenfold for `seconds`.

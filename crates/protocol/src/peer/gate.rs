@@ -56,7 +56,7 @@ fn right_in_round(message: &RoundMessage) -> Right {
             Right::None
         }
         Keeping(_) | Norm(..) | Census(_) | Standard(_) | Fetching(_) | Preview(_) => Right::None,
-        GroupMeans(_) | Schedule(_) | Revised(_) => Right::None,
+        GroupMeans(_) | Schedule(_) | Revised(_) | Late(_) => Right::None,
     }
 }
 

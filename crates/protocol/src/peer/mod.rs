@@ -427,7 +427,8 @@ impl Peer {
         }
         self.fetch_missed_seals();
         self.punch();
-        if let Some(part_bytes) = self.round.as_ref().and_then(Round::part_bytes) {
+        if let Some((round, part_bytes)) = self.round.as_ref().and_then(|round| Some((round, round.part_bytes()?))) {
+            self.uplink.capacity.lateness = round.lateness();
             self.uplink.capacity.update(self.uplink.advertised(), part_bytes);
         }
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));

@@ -513,6 +513,11 @@ impl Round {
         self.mix.filter(|_| self.seat.is_none_or(|seat| self.plan.serves_group(seat))).map(|mix| mix.part_bytes)
     }
 
+    /// See [`Workload::lateness`].
+    pub fn lateness(&self) -> f64 {
+        self.workload.lateness
+    }
+
     /// See [`Workload::backlog`].
     pub fn summed_backlog(&self) -> (u64, Duration) {
         self.workload.backlog

@@ -119,6 +119,11 @@ impl Round {
                     self.timetable.revise(cx.now, &cx.charter, plan, schedule);
                 }
             }
+            RoundMessage::Late(time) => {
+                if self.leader() == from {
+                    self.workload.on_late(time.get(), cx.now - self.entered_at);
+                }
+            }
             RoundMessage::Fetching(lacking) => self.checkers.on_fetching(cx, plan.seat_of(from), lacking),
             RoundMessage::Keeping(report) if report.is_well_formed(cx.shards.len()) => {
                 if let (Some(leader), Some(seat)) = (&mut self.round_leader, plan.seat_of(from)) {

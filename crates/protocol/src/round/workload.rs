@@ -21,6 +21,8 @@ pub(super) struct Workload {
     /// The parts in this round's [full jobs](crate::allreduce::owner::Owner::full_job), and how long those took.
     pub backlog: (u64, Duration),
     full_job: Option<((JobId, u64), Time)>,
+    /// The part of this round that its group has spent waiting for its sum.
+    pub lateness: f64,
 }
 
 /// What a large sum is made of, if that is like the last.
@@ -60,6 +62,11 @@ impl Workload {
             self.backlog = (self.backlog.0 + parts, self.backlog.1 + cx.since(began));
         }
         self.full_job = self.full_job.or(running.map(|job| (job, cx.now)));
+    }
+
+    /// Most other owners were done so long `ago`, in a round of this `age`.
+    pub fn on_late(&mut self, ago: Duration, age: Duration) {
+        self.lateness = self.lateness.max(ago.div_duration_f64(age).min(1.0));
     }
 
     pub fn next_round(&self) -> Self {

@@ -1,6 +1,7 @@
 //! Measures how many bytes of parts a second this peer can take and sum, by which its group gives it chunks.
 //!
 //! An uplink says little of that. A home's downlink may be nine times as fast, and processors differ severalfold.
+//! Nor do its best speeds say what it keeps up, so one that has held its group up claims less (journal/late-owners.md).
 
 use std::time::Duration;
 
@@ -17,6 +18,12 @@ const MEMORY: f64 = 0.5;
 const HOPE: f64 = 1.05;
 /// Real owners that were short of processor took chunks up to this many times more slowly than at their best.
 const BUSY_UP_TO: f64 = 6.0;
+/// The capacity falls as this power of the time that an owner took over the others'. Much of a slow machine's work does
+/// not shrink with its share, so a sixth of a round halves it.
+const LATENESS_POWER: i32 = 4;
+/// It falls to no less than this share, and a halving is forgiven in some twenty rounds. Each new try may cost an epoch seconds.
+const LEAST_LEFT: f64 = 1.0 / 16.0;
+const FORGIVENESS: f64 = 1.03;
 
 #[derive(Default)]
 pub(crate) struct CapacityMeter {
@@ -30,6 +37,9 @@ pub(crate) struct CapacityMeter {
     downlink: f64,
     /// The parts and the seconds of the sums that had others waiting for them.
     summed: (f64, f64),
+    /// The part of this round that its group has spent waiting for it, and the share that it has lost by earlier ones.
+    pub lateness: f64,
+    forfeit: f64,
     /// It follows the measurements in steps, so that rosters do not change with each.
     pub told: Capacity,
 }
@@ -53,6 +63,12 @@ impl CapacityMeter {
         if was_evicted {
             self.downlink /= 2.0;
         }
+        (self.forfeit, self.lateness) = (1.0 - (self.left() * FORGIVENESS).min(1.0), 0.0);
+    }
+
+    /// The share of what it has measured that it claims.
+    fn left(&self) -> f64 {
+        ((1.0 - self.forfeit) * (1.0 - self.lateness).powi(LATENESS_POWER)).max(LEAST_LEFT)
     }
 
     /// Whether chunks are coming at a good part of the best pace that they ever have. If others wait for this peer
@@ -66,7 +82,7 @@ impl CapacityMeter {
     pub fn update(&mut self, uplink: BytesPerSecond, part_bytes: f64) {
         let (parts, seconds) = self.summed;
         let summing = if seconds > 0.0 { SUMMING_SHARE * parts * part_bytes / seconds } else { f64::MAX };
-        self.told = self.told.following(self.downlink.max(uplink.0.into()).min(summing));
+        self.told = self.told.following(self.downlink.max(uplink.0.into()).min(summing) * self.left());
     }
 }
 
@@ -113,6 +129,19 @@ mod tests {
         assert_eq!(told_mb(&mut meter), 8);
         (0..40).for_each(|_| meter.on_round(Default::default(), false));
         assert_eq!(told_mb(&mut meter), 32);
+    }
+
+    #[test]
+    fn an_owner_that_holds_its_group_up_claims_less_at_once_and_more_again_slowly() {
+        let (mut meter, mut cx) = (CapacityMeter::default(), context(peer(0)));
+        take(&mut meter, &mut cx, 32, 1000);
+        meter.lateness = 0.3;
+        assert_eq!(told_mb(&mut meter), 8);
+        let mut after = |rounds| {
+            (0..rounds).for_each(|_| meter.on_round(Default::default(), false));
+            told_mb(&mut meter)
+        };
+        assert_eq!([after(3), after(22), after(50)], [8, 16, 32]);
     }
 
     #[test]

@@ -60,6 +60,8 @@ pub enum RoundMessage {
     Schedule(Schedule),
     /// Likewise a new plan for this epoch, once many trainers have come or gone. Since version 3003.
     Revised(Schedule),
+    /// A group's leader, to an owner of a large sum: most others were done so long ago. Since version 3003.
+    Late(Millis),
 }
 
 /// See [`RoundMessage::Keeping`].
