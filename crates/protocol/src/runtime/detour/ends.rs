@@ -63,6 +63,11 @@ pub(super) struct Detour {
 }
 
 impl Detour {
+    /// Whether the other end has opened it too, or has had the time to. It hangs up as it does, on any new connection too.
+    pub fn is_settled(&self, now: Time) -> bool {
+        self.received > 0 || now - self.opened_at >= PROBE_AFTER
+    }
+
     /// What the other's clock has surely passed. A carrier that holds readings back only makes this peer's words look older.
     fn their_clock(&self, now: Time) -> Stamp {
         let (stamp, at) = self.clock;
@@ -247,5 +252,35 @@ impl Detours {
         cx.heard(body.from);
         message.make_older(age);
         Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{context, info, peer};
+    use crate::types::time::ms;
+
+    #[test]
+    fn the_direct_way_is_not_tried_while_the_other_end_has_yet_to_hang_up() {
+        let knocks = |received, millis| {
+            let (mut cx, to) = (context(peer(0)), info(1, true, 0));
+            let (now, invitation) = (cx.now, to.invitation.unwrap());
+            cx.detours.pairs.entry(peer(1)).or_default().detour = Some(Detour {
+                id: 2,
+                carrier: peer(2).into(),
+                invitation,
+                has_vote: false,
+                opened_at: now,
+                ping_at: now,
+                sent: 0,
+                received,
+                clock: (Stamp::default(), now),
+            });
+            cx.now = now + ms(millis);
+            Detours::ping(&mut cx, to.contact);
+            cx.actions.iter().any(|action| matches!(action, Action::Send { message: Message::Knock, .. }))
+        };
+        assert_eq!([knocks(0, 200), knocks(1, 200), knocks(0, 1000)], [false, true, true]);
     }
 }

@@ -36,7 +36,7 @@ const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 const REVIEW_EVERY: Duration = ms(200);
 /// A detour on which nothing has come for this long is closed. Its pair is remembered for at least as long again.
 const IDLE: Duration = ms(90_000);
-/// The direct way is tried at once, and then this often.
+/// The direct way is tried as soon as both ends have left it, and then this often.
 const PING_EVERY: Duration = ms(15_000);
 
 #[derive(Default)]
@@ -123,7 +123,8 @@ impl Detours {
 
     fn ping(cx: &mut Context, to: Contact) {
         let Some(pair) = cx.detours.pairs.get_mut(&to.id) else { return };
-        let Some(detour) = pair.detour.as_mut().filter(|detour| cx.now >= detour.ping_at) else { return };
+        let is_due = |detour: &&mut Detour| cx.now >= detour.ping_at && detour.is_settled(cx.now);
+        let Some(detour) = pair.detour.as_mut().filter(is_due) else { return };
         let is_repeat = std::mem::replace(&mut detour.ping_at, cx.now + PING_EVERY) > detour.opened_at;
         // A full link opens detours too, and a knock is the quickest way out of those.
         if !pair.has_mended {
