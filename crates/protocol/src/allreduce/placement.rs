@@ -50,6 +50,8 @@ pub(crate) struct Placement {
     bytes_per_chunk: f64,
     /// In a swarm of one group.
     summers: Option<Summers>,
+    /// Whether the shards have had only one step, dealt before anything was measured. No state is cheaper to lose.
+    follows_first_step: bool,
 }
 
 /// Those who can own chunks of a lone group's sum.
@@ -140,7 +142,19 @@ impl Placement {
             Some(_) => STEP_COPIES * step_bytes,
             None => groups * sum_bytes / DOWNLINK_OVER_UPLINK + (groups + deciders) * step_bytes,
         };
-        Self { shards, last, candidates: candidates.into_iter().collect(), bytes_per_chunk, summers }
+        Self {
+            shards,
+            last,
+            candidates: candidates.into_iter().collect(),
+            bytes_per_chunk,
+            summers,
+            follows_first_step: false,
+        }
+    }
+
+    /// Tells it how many updates the run has had.
+    pub fn after(self, closed: u64) -> Self {
+        Self { follows_first_step: closed == 1, ..self }
     }
 
     /// Deals whole shards among `candidates`, of whom there must be one. If parts are `under_way` by some layout, only
@@ -268,9 +282,10 @@ impl Placement {
     fn relieve(&self, idle: &Loads, order: &[usize], mut places: Vec<Option<usize>>) -> Vec<Option<usize>> {
         let fresh_s = self.fill(idle, order, &mut vec![None; places.len()]);
         let (before, mut kept) = (self.loads(idle, order, &places), idle.clone());
+        let tolerance = if self.follows_first_step && self.summers.is_none() { 1.0 } else { TOLERANCE };
         for &at in order {
             let Some(place) = places[at] else { continue };
-            let is_overloaded = before.each[place].seconds > TOLERANCE * fresh_s + SLACK_S;
+            let is_overloaded = before.each[place].seconds > tolerance * fresh_s + SLACK_S;
             match is_overloaded && kept.with(place, &self.shards[at]) > fresh_s {
                 true => places[at] = None,
                 false => kept.add(place, &self.shards[at]),

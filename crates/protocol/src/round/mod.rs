@@ -165,7 +165,8 @@ impl Round {
             working: None,
             mark: Epoch(0),
             copies: None,
-            placement: (!cx.shards.is_empty()).then(|| Placement::new(&cx.charter, cx.shards.clone(), &plan, vouchers)),
+            placement: (!cx.shards.is_empty())
+                .then(|| Placement::new(&cx.charter, cx.shards.clone(), &plan, vouchers).after(parent.closed)),
             member: Member::new(cx, &plan),
             group_leader: None,
             delegate: None,

@@ -48,7 +48,8 @@ impl Swarm {
     fn round(&mut self, present: impl Iterator<Item = PeerInfo>) -> Vec<u32> {
         self.rounds += 1;
         let plan = Plan::new(Hash::of_value("parent", &self.rounds), 0, Roster::default().succeed(present, Epoch(0)));
-        let placement = Placement::new(&self.charter, self.shards.clone(), &plan, &self.vouchers);
+        let placement =
+            Placement::new(&self.charter, self.shards.clone(), &plan, &self.vouchers).after(u64::from(self.rounds - 1));
         let index = |seat| plan.contact(seat).id.incarnation as u32;
         let candidate = |&seat: &Seat| {
             let slowness = Some(if self.slow == Some(index(seat)) { 15.0 } else { 0.5 });
@@ -94,6 +95,18 @@ fn under_churn_and_jitter_only_the_shards_of_those_who_leave_move() {
         keepers = next;
     }
     assert!((40..=64).contains(&swarm.vouchers.len()), "{} keepers", swarm.vouchers.len());
+}
+
+#[test]
+fn a_keeper_that_is_a_little_too_slow_is_relieved_after_the_first_step_and_never_later() {
+    let moves_after = |steps: u32| {
+        let mut swarm = Swarm::new();
+        let mut before = Vec::new();
+        (0..steps).for_each(|_| before = swarm.round((0..320).map(measured)));
+        let slowed = |index| info(index, true, measured(index).uplink.0 / if before[0] == index { 3 } else { 1 });
+        moves(&before, &swarm.round((0..320).map(slowed)))
+    };
+    assert!(moves_after(1) > 0 && moves_after(3) == 0, "{:?}", [1, 3].map(moves_after));
 }
 
 #[test]
