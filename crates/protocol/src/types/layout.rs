@@ -14,6 +14,8 @@ const MAX_SHARE: f64 = 1.0 / 6.0;
 const MAX_SHARE_OF_SMALL_PARTS: f64 = 0.22;
 /// In a larger group the same share is more bytes, so there it is at most so many even shares.
 const MAX_EVEN_SHARES: f64 = 3.0;
+/// With more owners than this it is fewer still. So many members at once overflow the best downlinks (journal/late-owners.md).
+const MANY_OWNERS: f64 = 32.0;
 
 /// A second of an owner's uplink counts as so many of its downlink. Its own upload needs it too, and the last chunks of its
 /// sum leave while everybody waits.
@@ -83,7 +85,8 @@ impl Layout {
 
     /// The same, where contributions are in a fitted codec.
     pub fn deal_small_parts(chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {
-        let max_share = MAX_SHARE_OF_SMALL_PARTS.min(MAX_EVEN_SHARES / candidates.len() as f64);
+        let owners = candidates.len() as f64;
+        let max_share = MAX_SHARE_OF_SMALL_PARTS.min(MAX_EVEN_SHARES / owners * (MANY_OWNERS / owners).min(1.0));
         Self::deal_up_to(max_share, chunks, candidates, before)
     }
 
