@@ -125,6 +125,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [one-planner](one-planner.md) | planning who uploads what in an epoch, and probing in long ones |
 | [sharing-the-sums](sharing-the-sums.md) | what made real epochs slow, chunks by capacity, larger groups, and the deciders' early step |
 | [late-uploads-and-late-seals](late-uploads-and-late-seals.md) | seals that relays dropped, sums that leave late uploads out, newcomers' claims by need, and planning again |
+| [late-owners](late-owners.md) | why 800 real peers waited for one owner: misread links, detours, slow machines, full downlinks |
 | [wavefront](wavefront.md) | sums, steps and spreading chunk by chunk, and the simulator's charges for headers and arithmetic |
 | [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |
 | [capacity-with-adamw](capacity-with-adamw.md) | what 400M parameters cost when every replica runs the optimizer |

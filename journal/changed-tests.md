@@ -883,6 +883,7 @@ The verdicts are by a model that wrote none of these changes. It read the diffs,
 | `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | As strict. It can fail if midnight UTC passes while it runs |
 | The two scripts of LATE 7 in `outside/bugs` | The same: their month ends tomorrow, and they wait for the peer's word that it is out of the run, where they waited for its end. The caps, faults and verdicts are the same | As strict on the counts. A little looser in taking the peer's word that it has left, which a new test in `volunteer/join.rs` checks by its status |
 | Two expected failures of LATE 19 | They pass, with the same programs and conditions | Stricter |
+| `a_keeper_that_miscalculates_is_replaced_and_holds_no_epoch_up` | The `replaced` line now names the owner. The test matches the same two fields as before, and ignores that one | |
 | Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | Stricter |
 | The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | **Looser, and accepted:** the promise excepts such links, and the allowance ends with one state's time. But it also lets off a peer that needs only a few updates, and the others in its reach |
 | LATE 16's expected failure, and LATE 1762's | Both pass, with the same plays. LATE 16 has a new one, for the swarm in which it still shows | Stricter |

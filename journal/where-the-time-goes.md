@@ -266,3 +266,32 @@ The mean epoch's phases: computing 1.8, uploading 1.8, gathering 7.9, drafting 1
 The simulator has the same 800 peers close an epoch in 8 to 11 s, with or without a limit of one core on fibre's network thread, and replaces no sound owner. One machine holds fifty real peers of this size, and
 the fault needs groups of 128. So the record now has each owner's milestones. **With 400 real peers, whose groups are as large as those of 800: which owners and keepers are late, what do their network threads
 spend their time on, and why do sound links seem to collapse?** Then, with the remedies: do they gain on the same machines, at 800 too?
+
+## 400 and 800 real peers, traced
+
+All at 8,192 samples, scaled, with four peers to a machine of eight cores. Each row is one run, and none broke a promise. None had a calm long enough to test the fourth. [The last owner](late-owners.md) has the causes and the remedies.
+
+| cluster | peers | code | churn | first epoch, s | epochs an hour | worth | a step on the median machine and on the slowest, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| C | 400 | 6e012453 | yes | 34 | 331 | 0.18 | 0.25, 0.67 |
+| D | 400 | 6e012453 | no | 32 | 243 | 0.12 | 0.40, 2.0 |
+| E | 800 | 6e012453 | yes | 54 | **317** | 0.18 | |
+| E | 800 | with six remedies | yes | 53 | **345** | 0.19 | |
+
+Nearly the same code as that of the 317 had made 257 on other machines. The last run's mean epoch: computing 1.8, uploading 1.5, gathering 5.8, drafting 0.8, fetching 0.4, voting 0.3 s.
+
+| seconds after the last seal | machines | half | 90% | last |
+| --- | --- | --- | --- | --- |
+| found its group | 802 | 0.7 | 1.3 | 2.9 |
+| cut and encoded | 476 | 1.5 | 2.1 | 2.9 |
+| uploaded | 476 | 5.1 | 5.9 | 8.2 |
+| an owner had summed | 257 | 5.7 | 6.3 | 8.2 |
+| an owner had sent its sums | 257 | 5.9 | 6.7 | 8.4 |
+| a keeper had stepped, and signed | 96 | 8.4 | 8.6 | 9.0 |
+| a decider had applied the draft | 7 | 9.2 | 9.2 | 9.2 |
+| had the update and the seal | 800 | 10.1 | 11.1 | 14.0 |
+
+- **The second level takes a second,** from the last owner's sum to the deciders' step. The five seconds did not show again. The table counts a group's first sum, so there they probably held the sums that were done again for replaced owners.
+- **The first epoch:** peers took until 15 s to make up their 1.6 GB and start, the roster came at 24 s, the uploads had the target at 40 s, and the rest went on sums and a vote among peers that were drawn blind. Not mended.
+- **The second** takes 15 s. Nobody has cut ahead for it, and every peer writes its first journal. Not mended.
+- **Undialable fibre still sums nothing.** Dialable cable has downlink to spare and is hardly ever late, so it is the cheaper place for more of the sums.
