@@ -98,15 +98,17 @@ fn under_churn_and_jitter_only_the_shards_of_those_who_leave_move() {
 }
 
 #[test]
-fn a_keeper_that_is_a_little_too_slow_is_relieved_after_the_first_step_and_never_later() {
-    let moves_after = |steps: u32| {
+fn a_keeper_that_is_a_little_too_slow_is_relieved_after_the_first_step_and_not_later() {
+    let is_relieved = |steps: u32, percent: u32| {
         let mut swarm = Swarm::new();
         let mut before = Vec::new();
         (0..steps).for_each(|_| before = swarm.round((0..320).map(measured)));
-        let slowed = |index| info(index, true, measured(index).uplink.0 / if before[0] == index { 3 } else { 1 });
-        moves(&before, &swarm.round((0..320).map(slowed)))
+        let left = |index| if before[0] == index { percent } else { 100 };
+        let after = swarm.round((0..320).map(|index| info(index, true, measured(index).uplink.0 / 100 * left(index))));
+        shards_of(&after, before[0]) < shards_of(&before, before[0])
     };
-    assert!(moves_after(1) > 0 && moves_after(3) == 0, "{:?}", [1, 3].map(moves_after));
+    let [first, later] = [1, 3].map(|steps| (1..20).rev().find(|twentieths| is_relieved(steps, 5 * twentieths)));
+    assert!(later.is_some() && first > later, "at {first:?} and {later:?} twentieths of its uplink");
 }
 
 #[test]
