@@ -65,3 +65,11 @@ On a cluster with several very slow machines, 400 peers without churn made 243 a
 - **Fibre's uplink** is full for 65% of an epoch, with its own upload and the update for those who cannot be dialled. So even with no late owner an epoch would take about 7 s.
 - **A slow machine costs an epoch or two before it claims less,** and again when it has been forgiven. An owner that was late for one bad connection is cut just as hard.
 - **The simulator has none of these causes.** Its machines are alike, and its links lose nothing when they are full. Its too kind stage is therefore the last owner's sum. We left its costs alone, since a fitted delay would only hide that.
+
+## Two fault tests that took another course
+
+Neither was changed.
+
+- `garble` must make one epoch of a closed run last twice the usual, which is about 15 s. On its seed the longest fell from 17.1 to 15.0 s with these changes, and to 12.9 s with the mended stalls too, so **the test failed.**
+  On seeds 1 to 6 it was 13.0 to 23.8 s before, and 14.4 to 34.2 s after. So the attack does as much harm as it did, and one seed does not show that reliably.
+- LATE 1762's storm broke promise 4 in version 3003: an epoch that began in the cut was still open after 120 s, as rounds restarted. It passes together with the mended stalls. We did not trace why it had failed.
