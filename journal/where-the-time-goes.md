@@ -295,3 +295,8 @@ Nearly the same code as that of the 317 had made 257 on other machines. The last
 - **The first epoch:** peers took until 15 s to make up their 1.6 GB and start, the roster came at 24 s, the uploads had the target at 40 s, and the rest went on sums and a vote among peers that were drawn blind. Not mended.
 - **The second** takes 15 s. Nobody has cut ahead for it, and every peer writes its first journal. Not mended.
 - **Undialable fibre still sums nothing.** Dialable cable has downlink to spare and is hardly ever late, so it is the cheaper place for more of the sums.
+
+## The last questions
+
+The figures at 50 MB are of release 0.1.0, and one machine holds a third of the brief's swarm. **Do 1,000 real peers with 50 MB each get through the brief's three failures on this release, and how quickly?**
+And with [the late owners' remedies](late-owners.md) and the new planner together, which no real swarm has run: **do 128 real peers at 400M reach 205 and 420 epochs an hour, and what do 800 make?**
