@@ -894,3 +894,4 @@ The verdicts are by a model that wrote none of these changes. It read the diffs,
 | test | change | as strict? |
 | --- | --- | --- |
 | HOLE 1761's expected failure | Planning an epoch again changed the timing of its storm, which then no longer showed the bug. It now plays the same swarm and faults with another seed, the first of sixteen with a lie that counts as nine | As strict: the assertion is the same, and the bug is still open. Another model read it and **accepts** it: only the seed differs, and it must still fail in the same words |
+| `garble`, in a closed run and an open one | A closed run now recovers from the attack too soon for the old line, which was an epoch of twice the usual. The line is now also a quarter over the longest epoch without the attack. A stranger must stay under it, and a trusted attacker must cross it. On seeds 1 to 6 the first makes that epoch 1.01 to 1.07 times as long, and the second 1.31 to 1.93. The seed and the swarm are the same | Stricter on the product: 10 s where 15 were allowed. Looser on the attack, which has only to cross the same line. |

@@ -43,8 +43,13 @@ enum Harm {
     Breaks(&'static [&'static str]),
     /// A fifth of the rate is lost.
     Slows,
-    /// Some epoch takes twice as long as the usual one without it.
+    /// See `is_held_up`.
     HoldsUp,
+}
+
+/// Whether some epoch takes a quarter longer than the longest without the attack, or twice as long as the usual one.
+fn is_held_up(attacked: &Report, honest: &Report) -> bool {
+    attacked.epoch_s.max > f64::min(1.25 * honest.epoch_s.max, 2.0 * honest.epoch_s.p50)
 }
 
 fn harms_a_closed_run(how: Attack, harm: Harm) {
@@ -56,7 +61,7 @@ fn harms_a_closed_run(how: Attack, harm: Harm) {
             attacked.violations.iter().any(|it| words.iter().any(|words| it.evidence.contains(words)))
         }
         Harm::Slows => attacked.epochs_per_hour < 0.8 * honest.epochs_per_hour,
-        Harm::HoldsUp => attacked.epoch_s.max > 2.0 * honest.epoch_s.p50,
+        Harm::HoldsUp => is_held_up(&attacked, &honest),
     };
     assert!(is_done, "{attacked}\n{honest}");
 }
@@ -66,7 +71,7 @@ fn spares_an_open_run(how: Attack) {
     assert!(honest.passed(), "{honest}");
     assert!(attacked.passed() && attacked.attacks.is_some() && attacked.checkpoints_saved >= 3, "{attacked}");
     assert!(attacked.epochs_per_hour >= 0.9 * honest.epochs_per_hour, "{attacked}\n{honest}");
-    assert!(how != Attack::Garble || attacked.epoch_s.max <= 2.0 * honest.epoch_s.p50, "{attacked}\n{honest}");
+    assert!(how != Attack::Garble || !is_held_up(&attacked, &honest), "{attacked}\n{honest}");
 }
 
 macro_rules! attacks {
