@@ -473,6 +473,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute | **narrowed** |
 | [HANG 1900](hang-1900-steward-from-a-backup.md) | a small run stops if its first peer comes back from a backup | **open** |
 | [LATE 1901](late-1901-a-short-pass-repeats-rows.md) | a short pass repeats a little more than the guide says | **open** |
+| [LATE 1950](late-1950-small-finds.md) | a few commands are slow to refuse, or say something misleading | **open** |
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | fixed |
 | [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |

@@ -1,0 +1,16 @@
+# LATE 1950: small finds of a new user and of the check from outside
+
+**Open.** None loses data or changes what is trained. None was traced.
+
+| seen on 6e012453 | what a user can do |
+| --- | --- |
+| `amend` on a language model's run takes 6 to 10 s on busy cores, even to refuse `--lr 0` | Wait |
+| `export --epoch 20` refuses an older saved checkpoint that the folder still has. With `--seal` it is exported whole, but said to be perhaps outside the run's history | Use `--seal` |
+| `status` says "not running" of a peer in another network namespace, such as a container's | Run it in the container |
+| A club's restarted steward says that it takes three of the four voters, and suggests `recover`, where any two friends will do | Wait for them |
+| For an epoch after two restarts, a swarm of six said that seven were online | |
+| A paused trainer sends or receives about twelve datagrams when it is restarted | |
+
+## Tests
+
+**No test reproduces it.**
