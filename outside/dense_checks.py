@@ -9,6 +9,7 @@ from . import dense
 from .checker import Check, History
 from .ledger import Values
 from .record import Event
+from .warmup import Ages
 
 VARIANCES = [0.13, 0.57, 0.86, 1.52, 2.72, 4.85, 7, 8.6, 12]
 """What each format adds, by docs/settings.md."""
@@ -80,8 +81,8 @@ def _samples(contribution: Event) -> int:
 def dense_steps_have_each_contribution_by_its_weight(history: History) -> Iterator[str]:
     """In every matrix, both its factors and what they leave. Batches that the seal does not list must be absent."""
     gains, is_trellis = [], history.of("run")[0].get("codec") == "trellis"
-    variances = TRELLIS_VARIANCES if is_trellis else VARIANCES
-    for seal in history.updates if history.of("run")[0].get("is_dense") else []:
+    variances, ages = TRELLIS_VARIANCES if is_trellis else VARIANCES, Ages()
+    for seal in history.parents_first if history.of("run")[0].get("is_dense") else []:
         for it in seal["contributions"]:
             samples = _samples(it)
             if not np.isclose(samples / it["weight"], np.add(1, variances), 0.01).any():
@@ -94,7 +95,9 @@ def dense_steps_have_each_contribution_by_its_weight(history: History) -> Iterat
         left_out = [it for it in history.of("batch") if it["tag"] == seal["epoch"] and it["seed"] not in seeds]
         share = 1 / len(history.counted(seal))
         absent = [share * len(it["ids"]) * dense.parts(it["seed"], it["tag"])[0] for it in left_out[:4]]
-        fit = Fit.of(linear / dense.RATE, [it[dense.MUON_MATRICES :] for it in parts + absent])
+        seen = Fit.of(linear / dense.RATE, [np.sum(parts, 0)[dense.MUON_MATRICES :]]).amounts[..., None]
+        rates = dense.RATE * ages.nearest_shares(seal, history.number(seal), seen)
+        fit = Fit.of(linear / rates, [it[dense.MUON_MATRICES :] for it in parts + absent])
         yield from (f"epoch {seal['epoch']} has {it}" for it in fit.misses([1] * len(parts) + [0] * len(absent)))
         mean = np.sum([it[: dense.MUON_MATRICES] for it in parts], 0)
         exact = muons_step(mean.reshape(-1, dense.WIDTH, dense.WIDTH) if is_trellis else mean)
