@@ -871,7 +871,7 @@ Another model, which wrote none of them, has since read those mends (8c1ff4c9 an
 | --- | --- | --- |
 | The checker, beside a pinned steward | Three of four voters who have lost their vote files are a lost quorum, as they are for the protocol. Before, it demanded that they go on | **Looser** in that one state, which now calls for `recover`. The swarm must still recover after that. [HANG 1760](bugs/hang-1760-four-storms-in-tiny-swarms.md) says why the protocol was not changed. Another model read it and **accepts** it: `Voters::suffice` had that rule before, and the checker now has the same |
 | The expected failures of HANG 1760 and LATE 1762 | The same cases must pass, in their own version and in the newest | Stricter |
-| The checker, for a steward in an open run | Its warrant needs three peers to name, and strangers no longer count among those. Case 378 had two trusted peers, and was blamed for lacking a quorum | **Looser** in that one state, which now calls for `recover`. No stranger may vote. Not yet checked by anybody else |
+| The checker, for a steward in an open run | Its warrant needs three peers to name, and strangers no longer count among those. Case 378 had two trusted peers, and was blamed for lacking a quorum | **Looser** in that one state, which now calls for `recover`. No stranger may vote. Another model read it and **accepts** it: the steward signs only for three next voters, so the same two peers were excused already if no stranger was there. Only case 378 holds the rule, and no test of the checker |
 | LATE 1660's expected failure | It must fail by a wait that the stranger names, where it failed by a silent one | Stricter |
 
 ## Since 6e012453
@@ -883,7 +883,7 @@ The verdicts are by a model that wrote none of these changes. It read the diffs,
 | `the_monthly_cap_and_its_count_outlive_a_kill` | `join` now spreads its cap, and waits where it ended with an error. So the test's month ends tomorrow, and it ends the waiting program with Ctrl-C. The cap, the kill and the bounds on the bytes are the same | As strict. It can fail if midnight UTC passes while it runs |
 | The two scripts of LATE 7 in `outside/bugs` | The same: their month ends tomorrow, and they wait for the peer's word that it is out of the run, where they waited for its end. The caps, faults and verdicts are the same | As strict on the counts. A little looser in taking the peer's word that it has left, which a new test in `volunteer/join.rs` checks by its status |
 | Two expected failures of LATE 19 | They pass, with the same programs and conditions | Stricter |
-| `a_keeper_that_miscalculates_is_replaced_and_holds_no_epoch_up` | The `replaced` line now names the owner. The test matches the same two fields as before, and ignores that one | |
+| `a_keeper_that_miscalculates_is_replaced_and_holds_no_epoch_up` | The `replaced` line now names the owner. The test matches the same two fields as before, and ignores that one | As strict. The line had no other field before, and the plays and the four epochs are the same. It could now also demand that the one replaced is the faulty keeper, and does not |
 | Expected failures of HANG 2, LATE 8 and LATE 11, and LATE 780's script | They pass, with the same seeds and limits. HANG 2's also plays three more seeds, and demands 200 more seals, every seat and saving | Stricter |
 | The checker's promise 4, in a swarm where nobody runs yet | If the uplinks of all who are not catching up need over a minute for one state, the minute begins when nobody is catching up any more, or when that state could have crossed. It knew only the fetcher's downlink, so it failed [a club](clubs.md#why-the-checker-failed-them) for what the promise excepts. **Looser** there. `a_swarm_at_rest_has_the_time…` holds both bounds | **Looser, and accepted:** the promise excepts such links, and the allowance ends with one state's time. But it also lets off a peer that needs only a few updates, and the others in its reach |
 | LATE 16's expected failure, and LATE 1762's | Both pass, with the same plays. LATE 16 has a new one, for the swarm in which it still shows | Stricter |
@@ -894,4 +894,15 @@ The verdicts are by a model that wrote none of these changes. It read the diffs,
 | test | change | as strict? |
 | --- | --- | --- |
 | HOLE 1761's expected failure | Planning an epoch again changed the timing of its storm, which then no longer showed the bug. It now plays the same swarm and faults with another seed, the first of sixteen with a lie that counts as nine | As strict: the assertion is the same, and the bug is still open. Another model read it and **accepts** it: only the seed differs, and it must still fail in the same words |
-| `garble`, in a closed run and an open one | A closed run now recovers from the attack too soon for the old line, which was an epoch of twice the usual. The line is now also a quarter over the longest epoch without the attack. A stranger must stay under it, and a trusted attacker must cross it. On seeds 1 to 6 the first makes that epoch 1.01 to 1.07 times as long, and the second 1.31 to 1.93. The seed and the swarm are the same | Stricter on the product: 10 s where 15 were allowed. Looser on the attack, which has only to cross the same line. |
+| `garble`, in a closed run and an open one | A closed run now recovers from the attack too soon for the old line, which was an epoch of twice the usual. The line is now also a quarter over the longest epoch without the attack. A stranger must stay under it, and a trusted attacker must cross it. On seeds 1 to 6 the first makes that epoch 1.01 to 1.07 times as long, and the second 1.31 to 1.93. The seed and the swarm are the same | Stricter on the product: 10 s where 15 were allowed. Looser on the attack, which has only to cross the same line. Another model **accepts** it, and played seed 1 and the unused seeds 7 to 10: 0.95 to 1.20 times for a stranger, and 1.31 to 2.59 for a member. The line of 1.25 was drawn after the failure, and has little room on either side. On the other four seeds the member still crosses the old line |
+
+## The check from outside, since 6e012453
+
+The first three are corrections that its author made to [its own drafts](independent-check.md#what-the-first-drafts-got-wrong), and apply only to the new cases. Each verdict is by a model that did not write the change.
+
+| change | as strict as the promise? |
+| --- | --- |
+| After a power cut, the minute begins when the last peer listens, and not when its process starts | **Accepted for a user's loop,** whose imports come before there is a peer. **Looser for `swarmstep train`,** whose whole start is the product's: what it does before it listens is bounded only by the rig's 180 s. So these cases do not show that a volunteer trains within a minute of starting the command. The drafts had 60 to 64 s |
+| A paused trainer that is started again may have traffic | **Refused.** The guide says that it moves no data, and the draft rightly found 12 datagrams. The case now demands only that its samples do not count, so a download of the model would pass. It should bound the span's `uses`, which it records. At 36bbee0e those were 16, from the pause to the resume. The datagrams are in [LATE 1950](bugs/late-1950-small-finds.md) |
+| `audit` fills gaps in the chain of seals that clients saw | **Accepted.** The draft was wrong. A client's seal overrides the audit's, and a planted wrong parent still shows as a loss. Those epochs are not redone, and their descent is the product's own word |
+| A reset shard's steps may [warm up](../outside/warmup.py), after [five cases failed](independent-check.md#after-the-last-fixes-at-36bbee0e) on that | **Accepted.** The old check was wrong for the documented optimizer, and the tolerances are the same. It is looser only where a part is exactly a first step's share of the mean, and after a skip or an unseen update, where any step of the warm-up passes |

@@ -825,3 +825,38 @@ For an epoch after two restarts, a swarm of six said that seven peers were onlin
 
 Loss of unsynced writes in a power cut. Buffers, a fingerprint and several ranks with a real model. The steps of a real model under Muon, local steps or shrinking, of which only the seals, the bits and the saving are checked.
 Strangers who collude or have a patched peer, and open runs with several groups. The spreading of a cap over the month, and `--step-aside`. Mixed formats in rounds of under a second.
+
+## After the last fixes, at 36bbee0e
+
+A model that wrote neither the product nor the cases played `--case after-fixes --seed 19100 --jobs 12` once, in 22 minutes. A full CI ran beside it, and the load was 81 to 156 on 32 cores.
+All 67 cases had their turn, with 120,958 answers, 5,843 updates and 841 saved checkpoints. The seed is even, so the cases that choose by it had staleness 0.
+
+**55 held and 12 failed, five of them as `WRONG`.** Those five were the check's own error, as is shown below. Nothing saved was lost, no stall was new, and no case was played again.
+
+| failed | on |
+| --- | --- |
+| `previews-storm`, `hidden-keepers`, `mixed-formats`, `trellis-storm`, `dense-storm` | `WRONG`: an update was not the mean of its batches |
+| `pinned-backup`, `steward-restored-after-a-warrant` | HANG 1900 |
+| `two-old-disks-of-four` | HANG 4 |
+| `short-passes` | LATE 1901, with 97.7% distinct |
+| `edited-mark`, `half-leave`, `home-storm` | Late in a calm, a peer had no backed answer for up to 5.5 s, where 3 are allowed. All had the same states, and trained and saved throughout. It is probably the load, but the last two failed so at 6e012453 too. It is in [LATE 1950](bugs/late-1950-small-finds.md) |
+
+`power-cuts` held this time. `sole-voter-reboots` and `idle-turnover` held, but trained for under a fifth of their time.
+
+### The five wrong means
+
+The check reads the mean from the step of an Adam that is linear. Since 84097d2b a shard that has lost its state [warms up again](lost-shards.md), over ten steps, and the check did not know that.
+In the first two records, every row of all 56 updates is the exact mean times a share of that warm-up, to about 1e-7. The share rises by one step in each epoch, or begins again.
+
+The check [now follows the warm-up](../outside/warmup.py), which [another model reviewed](changed-tests.md#the-check-from-outside-since-6e012453). **Judged again, all five records hold.**
+With the heaviest contribution struck from the seals of the first four, it blames each of the 88 epochs.
+
+The records also show what the warm-up costs a small swarm with a fault every few epochs. In `hidden-keepers` no row took over half a step in the last 11 epochs. What that does to the loss was not measured.
+
+### Beside the cases
+
+- **A paused trainer's machine has traffic.** For the 160 s that were watched, its machine received 5.5 kB a second and sent 2.7, though no datagram reached a program. The check counts only those that do.
+  Probably the others keep dialling it, since the invitations there name every peer.
+- **The fix of [LOST 1861](bugs/lost-1861-copy-from-a-forked-log.md) is sound but narrow,** by reading alone. A peer forgets the fork at a restart and at each anchor of its own log, until it next meets the other.
+  A copy that it fetches meanwhile can still become a spare, which is kept only while there is room. Those who signed keep theirs, and [the limits](../docs/limits.md#what-is-saved) say so of further copies.
+- Reading the fix of [HANG 1862](bugs/hang-1862-halt-taken-back-hides-a-resume.md) found no hole.

@@ -2,7 +2,7 @@
 
 This stood beside [the list of promises](../outside/promises.md) until 4bbcaec5. "Now" is no later than that.
 
-This lists what the project's brief, its owner's rules and its documents promised at b89677d. It was made by people who wrote none of
+This lists what the project's brief, its owner's rules and its documents promised at b89677d. It was made by models that wrote none of
 the code, and [the check from outside](../outside/README.md) is held against it. **No row may be dropped or weakened:** a promise that the documents later
 withdraw still counts as broken. Each is read at its widest, and the ids are stable. Rows B21, B22 and D45 to D61 come from a second reading, and [D62 and later](#added-since-5a969e5) from today's documents.
 
@@ -202,6 +202,20 @@ The rows are in [the list](../outside/promises.md), and the records are [those o
 | D120 | caps | held: caps |
 | D121 | hours and pauses | held: hours-and-pauses, but for a question for the run's rules at a start |
 | D122 to D124 | a spread cap, `shard`, publishing and cards | not checked |
+
+## At 36bbee0e
+
+These are from [one play of all 67 cases](independent-check.md#after-the-last-fixes-at-36bbee0e) with seed 19100, under a load of 81 to 156 on 32 cores. What was not checked above still is not, and other rows had no breach.
+
+| id | on | records |
+| --- | --- | --- |
+| B7 to B11, B14, B15, B19, D97, D111 | epochs, samples, means, bits and what is saved | held. Five records first failed on their means, since the check did not know the warm-up of a reset shard. They hold under the corrected check |
+| B13 | all in step within a minute | BROKEN: HANG 4, HANG 1900. In edited-mark, half-leave and home-storm all were in step, but not backed in time |
+| B17, B18 | faults cost only time; an old disk catches up | no wrong answer. BROKEN for the wait without end: two-old-disks-of-four, pinned-backup, steward-restored-after-a-warrant |
+| D94 | a restart costs no download | held in this play of power-cuts, which does not undo the earlier ones |
+| D106 | 98% distinct rows | BROKEN: LATE 1901, with 97.7% |
+| D107, D108 | the pin | held: pinned-reboots, pinned-snapshot. BROKEN with a copied folder: HANG 1900 |
+| D121 | hours and pauses | held, but for 16 datagrams or connections of a paused trainer that was restarted, and what the others send to its machine: LATE 1950 |
 
 ## Where the documents promise less than the brief
 

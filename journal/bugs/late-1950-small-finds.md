@@ -11,6 +11,11 @@
 | For an epoch after two restarts, a swarm of six said that seven were online | |
 | A paused trainer sends or receives about twelve datagrams when it is restarted | |
 
+| [seen on 36bbee0e](../independent-check.md#after-the-last-fixes-at-36bbee0e) | what a user can do |
+| --- | --- |
+| On a machine with three to five processes to a core, `backed` can be false for 3 to 6 s at a time, while the swarm trains and saves | Go by `saved` |
+| The machine of a paused trainer received and sent 8 kB a second, for the 160 s that were watched. Probably the five other peers kept dialling it, as their invitations name it | |
+
 ## Tests
 
 **No test reproduces it.**
