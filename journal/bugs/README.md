@@ -467,7 +467,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
 | [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms left a swarm of five or fewer waiting | fixed |
-| [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | fixed |
+| [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | **narrowed** |
 | [HANG 1862](hang-1862-halt-taken-back-hides-a-resume.md) | in version 3000, a halt that was taken back hid an earlier resume | fixed |
 | [LATE 1860](late-1860-holder-returns-as-the-voters-give-up.md) | a holder that returns just as the voters give it up costs 25 s, and its epochs | **open** |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute | **narrowed** |

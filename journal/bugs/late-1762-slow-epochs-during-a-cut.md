@@ -1,6 +1,6 @@
 # LATE 1762: during a cut, the larger side could take minutes for an epoch
 
-**Fixed.** A group that nobody may sum for is left out of the forecast.
+**Narrowed.** A group that nobody may sum for is left out of the forecast. But played in version 3003, the case still has an epoch that is open after 120 s. Nothing is lost, and the pace returns when the cut heals.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ The three epochs during the cut take 129, 72 and 92 s, where they took 143, 138 
 
 `the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied`, in `crates/lab/tests/known_issues.rs`.
 
-Since the changes of [HANG 8](hang-08-rounds-stall-under-dropouts.md#what-outlasts-a-leader-or-a-cut) that seed passes, perhaps by chance. **No test reproduces it.**
+It must pass in version 3000, and is expected to fail in 3003. There it passed and failed by turns as other changes moved its course, which was not traced.

@@ -16,3 +16,6 @@ Not traced. In the two records that were read, all repeats came in the pass's la
 ## Tests
 
 `outside/bugs/open/late_1901_short_pass_repeats_rows.py` plays that case as an expected failure. It may pass, since a seed does not fix the peers' timing.
+
+Two tests in `crates/protocol/tests/hostile/passes.rs` are expected failures too, with their limits and seeds as they were. Since the last changes to the round, one has 97.99% of a second pass distinct,
+and in the other trainers fetch 1.26 times the shards, where 1.25 is the limit. Which change did that was not traced.

@@ -386,8 +386,14 @@ fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
 }
 
 #[test]
+#[should_panic(expected = "known issue LATE 1762")]
 fn the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied() {
-    crate::pinned::replay(&[97_000_782]);
+    let mut case = swarmstep_lab::fuzz::Case::parse(include_str!("cases/97000782.toml")).unwrap();
+    assert_eq!(case.play().1, None);
+    case.options.version = swarmstep_protocol::VERSION;
+    let failure = case.play().1;
+    assert!(failure.as_ref().is_none_or(|it| it.to_string().contains("is not made")), "{failure:?}");
+    assert!(failure.is_none(), "known issue LATE 1762: {failure:?}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Rounds that must end otherwise than by their draft, and rounds that must not.
 
+use rayon::prelude::*;
 use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::{Activity, Scenario};
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
@@ -208,7 +209,7 @@ fn a_checkpoint_is_saved_within_a_minute_though_its_update_spreads_for_longer() 
 #[test]
 fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
     let first = [(2, 450), (7, 1400), (9, 2400), (10, 2400), (8, 2400), (1, 2400), (3, 2400), (4, 2400)];
-    for (seed, duration_s) in first.into_iter().chain((11..30).map(|seed| (seed, 2400))) {
+    first.into_par_iter().chain((11..30).into_par_iter().map(|seed| (seed, 2400))).for_each(|(seed, duration_s)| {
         let text = format!(
             "seed = {seed}
             duration_s = {duration_s}
@@ -219,7 +220,7 @@ fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
         );
         let report = play_with_no_fault_but_late_saves(&text).report;
         assert!(report.violations.is_empty(), "seed {seed}: {report}");
-    }
+    });
 }
 
 /// The kill has the round begun again at once. If it was the group's host that died, the next in line has left the old

@@ -217,7 +217,7 @@ impl Checkpoints {
     fn discard_damaged(&mut self, cx: &mut Context, rank: Rank, has_file: bool) {
         if let Some(lost) = self.stored.remove(&rank) {
             if lost.checkpoint {
-                self.copies.miss(&lost.seal);
+                self.copies.miss(cx.now, &lost.seal);
             }
             self.journal.on_lost(rank);
             self.attended = None;

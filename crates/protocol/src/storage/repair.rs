@@ -19,6 +19,7 @@ use crate::types::payload::Payload;
 use crate::types::plan::Plan;
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
+use crate::types::timing::CATCH_UP_TIME;
 use crate::wire::message::Message;
 
 /// How often checkpoints are offered and asked for.
@@ -40,6 +41,7 @@ struct Spare {
 
 struct Fetch {
     seal: Seal,
+    since: Time,
     /// The last peer that said that it has the checkpoint, and when.
     donor: Option<(PeerId, Time)>,
     /// While the copy is paused, what had arrived.
@@ -93,8 +95,8 @@ impl Copies {
     }
 
     /// Remembers the seal of a checkpoint that it lacks. Its state may be in memory, and otherwise a donor is awaited.
-    pub fn miss(&mut self, seal: &Seal) {
-        let paused = || Fetch { seal: seal.clone(), donor: None, paused: Some(Vec::new()) };
+    pub fn miss(&mut self, now: Time, seal: &Seal) {
+        let paused = || Fetch { seal: seal.clone(), since: now, donor: None, paused: Some(Vec::new()) };
         self.fetching.entry(seal.rank()).or_insert_with(paused);
     }
 }
@@ -210,7 +212,7 @@ impl Checkpoints {
                 tell(cx, unsure, &Message::OfferCheckpoint(name));
             } else if self.needs(cx, tip, &name) {
                 let seal = held.filter(|seal| seal.checkpoint() == name).or(replica.chain.get(name.rank.seal));
-                seal.into_iter().for_each(|seal| self.copies.miss(seal));
+                seal.into_iter().for_each(|seal| self.copies.miss(cx.now, seal));
                 let fetch = self.copies.fetching.get(&name.rank);
                 let donor = fetch.and_then(|fetch| fetch.donor).map(|(donor, _)| donor.into());
                 let listers = plan.dialable().filter(|info| info.checkpoints.contains(&name)).take(HOLDERS_TO_SAVE);
@@ -287,7 +289,7 @@ impl Checkpoints {
             }
             self.copies.fetching.retain(|&rank, fetch| rank == name.rank || is_anchored(cx, &fetch.seal.checkpoint()));
         }
-        self.copies.miss(&seal);
+        self.copies.miss(cx.now, &seal);
         self.fetch_from(cx, exchange, from, name.rank);
     }
 
@@ -327,8 +329,11 @@ impl Checkpoints {
             }
             if fetch.paused.is_none() {
                 exchange.want_state(cx, &fetch.seal, true);
-                // With no quorum nothing newer will be saved. A peer with a seat among three must still keep up.
-                let has_duties = self.holder(cx.me.id).is_some() && !self.is_short_of_holders();
+                // With no quorum nothing newer will be saved. A peer with a seat among three must still keep up,
+                // but on a full link that would put the copy off for good.
+                let has_duties = self.holder(cx.me.id).is_some()
+                    && !self.is_short_of_holders()
+                    && cx.since(fetch.since) < CATCH_UP_TIME;
                 if cx.one_state && replica.replays_through(rank) {
                     // That brings the same state for half the bytes at most, and a copy would take the link from it.
                     exchange.skip(cx, root, 0..fetch.seal.state.0.len() as u32);
