@@ -391,8 +391,10 @@ fn the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied() {
     let mut case = swarmstep_lab::fuzz::Case::parse(include_str!("cases/97000782.toml")).unwrap();
     assert_eq!(case.play().1, None);
     case.options.version = swarmstep_protocol::VERSION;
-    let failure = case.play().1;
-    assert!(failure.as_ref().is_none_or(|it| it.to_string().contains("is not made")), "{failure:?}");
+    let (mut played, failure) = case.play();
+    // But for that late epoch, every promise must hold and the swarm must recover.
+    played.report.violations.retain(|it| !it.evidence.contains("is not made"));
+    assert_eq!(case.judge(&played), None);
     assert!(failure.is_none(), "known issue LATE 1762: {failure:?}");
 }
 

@@ -85,8 +85,13 @@ impl Case {
     /// Plays it, and says why it fails if it does.
     pub fn play(&self) -> (Played, Option<Failure>) {
         let played = sim::play(&self.scenario, &self.options);
-        let failure = verdict::judge(&played, self.options.calm.map_or(0.0, |calm| calm.from_s)).err();
+        let failure = self.judge(&played);
         (played, failure)
+    }
+
+    /// The first thing that is wrong with a play of it.
+    pub fn judge(&self, played: &Played) -> Option<Failure> {
+        verdict::judge(played, self.options.calm.map_or(0.0, |calm| calm.from_s)).err()
     }
 }
 

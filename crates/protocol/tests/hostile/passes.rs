@@ -176,7 +176,7 @@ fn play_with_ids(story: &Story, passes: u64) -> (Outcome, Vec<u64>) {
 fn assert_distinct(story: Story) {
     let Outcome { distinct, fetched, bytes_per_member } = play(&story, 1);
     assert!(distinct[0] >= 0.98, "{distinct:?} of the rows are distinct in {story:?}");
-    assert!(bytes_per_member < 64, "{bytes_per_member} bytes a member");
+    assert!(fetched < 1.3 && bytes_per_member < 64, "{fetched} of the shards, {bytes_per_member} bytes a member");
     assert!(fetched < 1.25, "known issue LATE 1901: {fetched} of the shards");
 }
 
