@@ -59,6 +59,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [real-400m](real-400m.md) | a hundred real peers at 400M against the simulator, and the faults of QUIC's controller that they showed |
 | [fast-arithmetic](fast-arithmetic.md) | sums and Muon in 16-bit integers, against the roofline, and what gained nothing |
 | [cheaper-arithmetic](cheaper-arithmetic.md) | the trellis in tiles of 16-bit integers, and a simulator that shares a machine's cores |
+| [release-0.2](release-0.2.md) | each aim of this release against what was reached, and what is left |
 | [volunteers-and-strangers](volunteers-and-strangers.md) | what more speed, small cards, caps, open runs and the shorter manual reached, and what is next |
 | [speed](speed.md) | what short rounds, cheaper peers and local steps reached, and what is next |
 | [where-the-time-goes](where-the-time-goes.md) | 800 real peers at 400M: each step of an epoch against the limit, and who is last |

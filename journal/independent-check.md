@@ -860,3 +860,5 @@ The records also show what the warm-up costs a small swarm with a fault every fe
 - **The fix of [LOST 1861](bugs/lost-1861-copy-from-a-forked-log.md) is sound but narrow,** by reading alone. A peer forgets the fork at a restart and at each anchor of its own log, until it next meets the other.
   A copy that it fetches meanwhile can still become a spare, which is kept only while there is room. Those who signed keep theirs, and [the limits](../docs/limits.md#what-is-saved) say so of further copies.
 - Reading the fix of [HANG 1862](bugs/hang-1862-halt-taken-back-hides-a-resume.md) found no hole.
+
+One fix came later, to the order in which a saved checkpoint is copied. With it `blackouts`, `recover`, `half-leave`, `idle-quorum`, `hidden-keepers`, `first-peer-wiped`, `damaged-disks` and `edited-mark` were played once on seed 19102, by the fix's author, and all held.

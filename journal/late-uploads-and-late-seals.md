@@ -91,3 +91,15 @@ None of these was kept as a commit. Each is a line or two.
 - **The early riser is at its links' limit.** Only fewer bytes would help, and the state is sent as it is.
 - **A trainer begins no batch while its state is stepped in place,** though the state before would do. That is 0.7 s an epoch at 400M and 2.4 s at 1.3 billion, or up to 6% for fast cards (worked out).
 - **Second uploads can still reach a third epoch.** `one_epochs_second_uploads_do_not_cause_the_next_ones` failed so with these changes on an earlier base, by one peer's twelve samples. It passes with them on the present one, where its death falls at another moment.
+
+## A saved checkpoint's copy on full links
+
+With these changes and [the late owners'](late-owners.md), `it_is_copied_over_links_that_stall_again_and_again` failed on its second seed: the saved checkpoint ended on two disks. A holder with a seat puts its round before that copy,
+and on a link that the round fills, one asked for it for five minutes and never had it. We took that for a seed's luck, but more seeds showed a real loss. With no quorum, a copy that has waited a minute now goes first.
+
+| 96 seeds of that test's swarm | 6e012453 | 36bbee0e | with that |
+| --- | --- | --- | --- |
+| the third copy is made at, s: median, latest | 398, 577 | 455, never | 428, 700 |
+| plays in which a peer is late by promise 4 | 13 | 16 | 16 |
+
+That wins back half. Which change cost the time was not traced. The test itself demands only the copies.

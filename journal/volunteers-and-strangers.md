@@ -31,6 +31,8 @@ These were [mended later](bugs/wrong-1880-five-wrong-words.md): `export` counts 
 
 ## What to do next, in order
 
+[What came of these](release-0.2.md).
+
 1. **800 real peers:** the five seconds after the groups' sums, and the owners that are replaced as collapsed. Compare only on one cluster.
 2. [The slow storm](bugs/late-1762-slow-epochs-during-a-cut.md), which may be new, and [the four small ones](bugs/hang-1760-four-storms-in-tiny-swarms.md).
 3. The check from outside, which has seen none of this: open runs, mixtures, caps, the second thread.

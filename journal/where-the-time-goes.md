@@ -300,3 +300,30 @@ Nearly the same code as that of the 317 had made 257 on other machines. The last
 
 The figures at 50 MB are of release 0.1.0, and one machine holds a third of the brief's swarm. **Do 1,000 real peers with 50 MB each get through the brief's three failures on this release, and how quickly?**
 And with [the late owners' remedies](late-owners.md) and the new planner together, which no real swarm has run: **do 128 real peers at 400M reach 205 and 420 epochs an hour, and what do 800 make?**
+
+## A thousand peers at 50 MB
+
+At 36bbee0e, on 100 machines of three cores, with one run each. [The guide](../docs/performance.md#a-thousand-peers) has the three scenarios. Many hosts cannot time a death by what its victim is doing, so death-mid-round's events came at their set times, to eight times as many peers.
+`stampede` and `five-donors` themselves were not played again.
+
+**Lexicon-peak made 148 an hour where the guide had 188, and we feared that this release was slower.** So c82c81d5 played the same seed on the same machines:
+
+| lexicon-peak | an hour | median, longest and first epoch, s | the median peer's core-seconds an epoch | machines that were the limit |
+| --- | --- | --- | --- | --- |
+| 54bd3fe, on other machines of two cores | 188 | 19, 25 | 0.8 in such runs | 31 |
+| c82c81d5 | 113, in five epochs | 32, 40, 163 | 3.2 | 73 |
+| 36bbee0e | 148, in ten | 22, 37, 101 | 1.9 | 65 |
+
+This release is 32% quicker than the last there. Whether the machines or the code between 54bd3fe and c82c81d5 made the rest of the difference is **not known**. 292 owners were replaced in our run, and the deciders' fetch took 5 s of an epoch.
+
+## 400M with all the changes
+
+At 36bbee0e, 128 real peers on 43 machines of eight cores, with packets of 1,500 bytes, churn, and a tenth killed 80 to 90 s before the end. Each is one run on a new seed, and broke no promise.
+
+| samples | epochs | an hour | aim | median, longest epoch, s | worth | uploads counted | shards reset | slowest newcomer, s | core-seconds an epoch: median peer, busiest |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 32,768 | 25 | **214** | 205 | 16.6, 20.7 | 0.46 | 97% | 20 | 58 | 7.5, 22 |
+| 8,192 | 39 | **389** | 420 | 8.9, 12.4 | 0.22 | 93% | 42 | 54 | 5.3, 17 |
+
+The earlier 199 and 386 had other seeds and machines, and no older code played here. So this shows where the release stands, and not what the last changes gained. The longest epoch at 32,768 was 33 to 42 s in the earlier runs.
+There was no time for 800 again. Their figures are [156 and 257](#800-real-peers-again-at-946ffe6d), and [345 on other machines](late-owners.md#what-it-gained).
