@@ -52,3 +52,13 @@ By reading: a repeated `Have` draws at most two answers a second, and a stranger
 
 In swarms with few dialable peers on thin uplinks, a peer may need more than a minute to be in step. It catches up by itself, and uses nothing unverified meanwhile.
 After the handshake's case, or the moved address, it needs `--peer` with a live address. More dialable peers make all of these rarer.
+
+## More seeds
+
+These broke promise 4 too, and were not traced, so their cause may be another. One of the first two is [LATE 1660](late-1660-strangers-wait-for-the-trusted.md)'s.
+
+| seed | commit | what was late |
+| --- | --- | --- |
+| 110008253, 110008688 | 047bd8a3 | an undialable peer on DSL, by two epochs |
+| 110010631 | 72e0fdd2 | an epoch, which was still open after 120 s |
+| 110011030 | release 0.2.0 | an undialable peer on DSL, by four epochs |
