@@ -25,7 +25,7 @@ No known bug loses what is saved. WRONG 122, 450 and 451 still give wrong answer
 
 | aim | reached |
 | --- | --- |
-| [The fuzzer](fuzzing.md) plays what ships; 100,000 new seeds | It does. **About 10,000 were played in the last pass, and only some 500 on the final code.** Seven failed: LOST 1861 and HANG 1862, which are mended, LATE 1860, and four that broke promise 4, of which [three are untraced](bugs/late-09-other-late-seeds.md#more-seeds). One in thirty meets a known bug |
+| [The fuzzer](fuzzing.md) plays what ships; 100,000 new seeds | It does. **About 10,000 were played in the last pass, and only 800 on the final code.** Eight failed: LOST 1861 and HANG 1862, which are mended, LATE 1860, and five that broke promise 4, of which [four are untraced](bugs/late-09-other-late-seeds.md#more-seeds). One in thirty meets a known bug |
 | [Rules are counted](reasons.md), and a third of the durations go | Counted, and a test keeps the number from rising. **No idle rule was removed, and there is no one kind of timer** |
 | No more source | **22,000 lines more** |
 | [The manual](the-manual.md) is halved, and the README has 1,500 words | **34,400 words,** from 62,800; 1,300 |

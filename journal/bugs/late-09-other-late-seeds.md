@@ -62,3 +62,4 @@ These broke promise 4 too, and were not traced, so their cause may be another. O
 | 110008253, 110008688 | 047bd8a3 | an undialable peer on DSL, by two epochs |
 | 110010631 | 72e0fdd2 | an epoch, which was still open after 120 s |
 | 110011030 | release 0.2.0 | an undialable peer on DSL, by four epochs |
+| 110011805 | release 0.2.0 | an undialable peer on DSL, which waited for its mark |
