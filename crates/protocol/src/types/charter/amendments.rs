@@ -346,6 +346,11 @@ impl Charter {
         self.version() >= 3003
     }
 
+    /// The same for version 3004.
+    pub fn speaks_3004(&self) -> bool {
+        self.version() >= 3004
+    }
+
     /// The original with these settings for step `number`. Those `before` were in force for the step before.
     pub(crate) fn amended(self: &Arc<Self>, settings: Settings, number: u64, before: Settings) -> Arc<Self> {
         let original = self.clauses.amended.as_ref().map_or(self, |amended| &amended.original).clone();
