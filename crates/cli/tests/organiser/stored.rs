@@ -162,3 +162,19 @@ fn a_stored_run_with_two_voters_keeps_its_steps_and_saves_once_a_third_has_come(
     helpers.push(run.join("ben", &helpers[0], ""));
     Resumed { run, voters: ["first", "ada", "ben"], helpers }.train(3);
 }
+
+#[test]
+fn a_stored_run_of_version_3003_goes_on_after_its_upgrade_and_takes_a_new_order() {
+    let resumed = Resumed::start("ed69aff3/rolled-back", ["first", "ada", "ben"], 4);
+    resumed.run.succeed("amend --dir office --upgrade --yes");
+    let trainer = resumed.train(5);
+    let charter = read_charter(&resumed.run.path("office")).unwrap().unwrap();
+    let charter = trainer.seals().pop().unwrap().charter(&charter.into());
+    assert_eq!((charter.target.0, charter.version()), (12, swarmstep_protocol::VERSION));
+    resumed.roll_back(&trainer);
+}
+
+#[test]
+fn a_stored_run_whose_steward_is_pinned_goes_on() {
+    Resumed::start("ed69aff3/pinned", ["first", "ada", "ben"], 4).train(5);
+}
