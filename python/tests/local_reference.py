@@ -136,14 +136,17 @@ class Reference:
     def epoch(self, tag, state, sealed):
         """Each of the `sealed` sets of rows' movement and weight."""
         weights, waiting, steps, found, kept, seen = state, [], 0, [], self.firsts, {}
+        rows_waiting = 0
         for rows in self.record.batches.get(tag, []):
             waiting.append(self.gradient(weights, rows))
             seen[tuple(rows)] = waiting[-1][1]
             before, after = (RATE * min(1, it / WARMUP) for it in (tag - 1, tag))
             rate = before + (after - before) * min(1, (steps + 1) / STEPS)
-            share = len(waiting) * len(rows) / STEP_ROWS
+            rows_waiting = len(rows) + (rows_waiting if len(waiting) > 1 else 0)
+            ends_step = rows_waiting + len(rows) / 2 >= STEP_ROWS
+            share = 1 if ends_step else rows_waiting / STEP_ROWS
             position, firsts, seconds = self.stepped(weights, waiting, rate * share)
-            if share == 1:
+            if ends_step:
                 weights, self.firsts, self.seconds, waiting, steps = position, firsts, seconds, [], steps + 1
             for own in sealed:
                 if set(rows) <= own == own & {row for batch in seen for row in batch}:

@@ -7,8 +7,8 @@ import math
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
-from itertools import islice
+from contextlib import contextmanager, suppress
+from itertools import count, islice
 
 import numpy as np
 import pytest
@@ -30,12 +30,15 @@ from local_reference import (
 )
 from runs import command, wait_until
 from safetensors.torch import load_file
+from swarmstep.model.local_model import LocalModel
 from swarmstep.training import inner
+from swarmstep.training.local_steps import LocalSteps
 from swarmstep.training.objective import is_experimenting
 from swarmstep.training.pace import Pace, fitted
 from torch import nn
 
 pytestmark = pytest.mark.filterwarnings("error:.*(restored|dropped|not reported)")
+PLAIN_ADAM = "[optimizer]\nlr = 0.01\nweight_decay = 0\nouter_lr = 1\nouter_momentum = 0\n"
 
 
 @pytest.fixture(autouse=True)
@@ -109,25 +112,111 @@ def test_uneven_peers_with_second_cuts_and_missed_epochs_take_the_references_ste
     assert_is_the_reference(records, outer_momentum=0)
 
 
-def test_whoever_calls_or_saves_the_model_in_mid_epoch_gets_the_swarms_state_and_training_goes_on(office, monkeypatch):
+def test_between_batches_the_model_has_the_swarms_state_and_no_hooks(office, monkeypatch):
     fix_the_pace(monkeypatch)
-    record, looks = alone(office), []
+    record, steps = alone(office), set()
     model, optimizer = record.model, record.optimizer
 
     def look():
-        state = record.states[optimizer.epoch]
-        if are_equal(model, state):
-            return
-        looks.append(len(looks) % 5)
-        with torch.inference_mode(), torch.autocast("cpu"):
-            [lambda: model(TEXT[:2]), model.state_dict, lambda: model[0](TEXT), model[3].state_dict, optimizer.restore][
-                looks[-1]
-            ]()
-        assert are_equal(model, state)
+        steps.add(optimizer.local_steps_taken)
+        assert are_equal(model, record.states[optimizer.epoch])
+        assert not nn.modules.module._global_forward_pre_hooks and not model._state_dict_pre_hooks
         optimizer.report_held_out_loss(1.0)
+        if optimizer.epoch % 2:
+            with torch.inference_mode(), torch.autocast("cpu"):
+                optimizer.restore()
 
     record.train(4, look)
-    assert len(looks) > 10
+    assert steps >= set(range(STEPS))
+    assert_is_the_reference([record])
+
+
+@pytest.mark.parametrize("has_other_memory", [False, True])
+def test_other_weights_that_are_evaluated_during_a_cut_never_reach_the_run(office, monkeypatch, has_other_memory):
+    fix_the_pace(monkeypatch)
+    record, other = alone(office, target_samples=TARGET + BATCH), network().state_dict()
+    model, hand_over, cuts = record.model, LocalSteps._hand_over, []
+
+    @contextmanager
+    def swapped():
+        kept = [it.detach().clone() for it in model.parameters()]
+        model.load_state_dict(other)
+        yield
+        for it, own in zip(model.parameters(), kept, strict=True):
+            it.data = own if has_other_memory else it.data.copy_(own)
+
+    def evaluate():
+        with swapped():
+            model(TEXT[:2])
+        record.optimizer.restore()
+        assert are_equal(model, record.states[record.optimizer.epoch])
+
+    def during_an_evaluation(*arguments):
+        # A lone trainer's loop waits for its next turn meanwhile.
+        with swapped():
+            cuts.append(hand_over(*arguments))
+
+    monkeypatch.setattr(LocalSteps, "_hand_over", during_an_evaluation)
+    record.train(4, evaluate)
+    assert len(assert_is_the_reference([record])) <= len(cuts)
+
+
+@pytest.mark.parametrize("name", ["write_trained", "load_trained"])
+def test_ctrl_c_while_the_weights_are_exchanged_leaves_the_swarms_state_and_costs_one_batch(office, monkeypatch, name):
+    fix_the_pace(monkeypatch)
+    record, whole, calls = alone(office), getattr(LocalModel, name), []
+
+    def interrupted(local, *arguments):
+        calls.append(None)
+        if len(calls) != 3:
+            return whole(local, *arguments)
+        with monkeypatch.context() as patch, suppress(KeyError):
+            patch.setattr(local, "_trained", local._trained[:2])
+            whole(local, *arguments)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(LocalModel, name, interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        record.train(1)
+    assert are_equal(record.model, record.states[0])
+    record.train(2)
+    assert record.optimizer.status()["drop_reasons"] == {"interrupted": 1}
+    assert_is_the_reference([record])
+
+
+def test_close_from_another_thread_in_mid_batch_leaves_the_swarms_state_at_once(office):
+    (record := alone(office)).note_state()
+    optimizer, seen = record.optimizer, []
+
+    def loss(model, rows):
+        result = tokens_loss(model, rows)
+        if optimizer.local_steps_taken == 2 and not is_experimenting():
+            seen.append(are_equal(model, record.states[0]))
+            with ThreadPoolExecutor() as pool:
+                pool.submit(optimizer.close).result()
+            seen.append(are_equal(model, record.states[0]))
+        return result
+
+    with pytest.raises(swarmstep.StoppedError):
+        list(optimizer.minimize(loss, ROWS, BATCH))
+    assert seen == [False, True] and are_equal(record.model, record.states[0])
+
+
+def test_own_weights_that_stay_in_the_model_take_the_references_steps_through_evaluations(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    model = network()
+    model[1].weight.data = model[1].weight.data.T.contiguous().T
+    record, had_own = alone(office, model), []
+    (own := record.optimizer._own).may_stay = True
+
+    def evaluate():
+        had_own.append(not are_equal(model, record.states[record.optimizer.epoch]))
+        if len(had_own) % 3 == 0:
+            own.take_out()
+            assert are_equal(model, record.states[record.optimizer.epoch])
+
+    record.train(4, evaluate)
+    assert sum(had_own) > 10
     assert_is_the_reference([record])
 
 
@@ -167,30 +256,46 @@ def test_a_loop_that_ends_in_mid_epoch_leaves_the_swarms_state_and_the_next_goes
             record.note_state()
         assert are_equal(record.model, record.states[record.optimizer.epoch])
     assert_is_the_reference([record])
-    loop = record.optimizer.minimize(record.loss, ROWS, BATCH)
-    while record.optimizer.local_steps_taken < 2:
-        next(loop)
-        record.note_state()
-    assert not are_equal(record.model, record.states[record.optimizer.epoch])
+
+
+def test_a_held_out_loss_is_not_reported_from_within_a_batch(office):
+    optimizer = alone(office).optimizer
+
+    def loss(model, rows):
+        optimizer.report_held_out_loss(1.0)
+        return tokens_loss(model, rows)
+
     with pytest.warns(UserWarning, match="not reported"):
-        record.optimizer.report_held_out_loss(1.0)
-    record.optimizer.close()
-    assert are_equal(record.model, record.states[record.optimizer.epoch])
-    assert not nn.modules.module._global_forward_pre_hooks and not record.model._state_dict_pre_hooks
+        list(islice(optimizer.minimize(loss, ROWS, BATCH), 5))
 
 
-def test_an_edit_costs_the_epochs_steps_so_far_and_never_reaches_the_run(office):
-    record = alone(office)
-    optimizer, before = record.optimizer, record.model[1].weight.detach().clone()
+def test_an_edit_costs_one_batch_and_never_reaches_the_run(office, monkeypatch):
+    fix_the_pace(monkeypatch)
+    record, batches = alone(office), count()
+
+    def edit():
+        if next(batches) == 4:
+            record.model[1].weight.data += 100
+
     with pytest.warns(UserWarning, match="restored"):
-        for number, _ in enumerate(optimizer.minimize(tokens_loss, ROWS, BATCH)):
+        record.train(2, edit)
+    assert record.optimizer.status()["drop_reasons"] == {"parameters_changed": 1}
+    assert_is_the_reference([record])
+
+
+def test_batches_whose_own_weights_are_lost_move_nothing(office):
+    """Each row has a weight of its own, which only its loss moves."""
+    office.init(model := nn.ParameterDict({"rows": torch.zeros(len(ROWS))}), PLAIN_ADAM, **KEYS)
+    optimizer = office.first(model)
+    optimizer._own.may_stay = True
+    with pytest.warns(UserWarning, match="restored"):
+        for number, _ in enumerate(optimizer.minimize(lambda _, at: (model["rows"][at].mean(), len(at)), ROWS, BATCH)):
             if number == 4:
-                record.model[1].weight.data += 100
+                model["rows"].data += 1
             if optimizer.epoch:
                 break
-    assert (record.model[1].weight - before).abs().max() < 1
-    assert optimizer.status()["drop_reasons"]["parameters_changed"] == 6
-    assert (number + 1 - 6) * BATCH >= optimizer.seals()[-1].samples >= TARGET
+    named = optimizer.rows_of(at for it in optimizer.seals()[-1].contributions for at in it.ids)
+    assert model["rows"].nonzero().flatten().tolist() == sorted(named)
 
 
 def test_a_step_that_is_interrupted_is_taken_back_with_its_epochs_batches(office, monkeypatch):
@@ -379,7 +484,8 @@ def test_a_machine_whose_gradients_are_garbage_is_left_out_though_its_steps_have
     assert mallory.key not in {it.peer for seal in seals for it in seal.contributions}
 
 
-def test_muons_state_takes_the_room_of_the_epochs_sum(office):
+@pytest.mark.parametrize("may_stay", [False, True])
+def test_muons_state_takes_the_room_of_the_epochs_sum(office, may_stay):
     """Counts every tensor that is alive between two batches, beside the model's own."""
 
     def bytes_alive():
@@ -389,6 +495,7 @@ def test_muons_state_takes_the_room_of_the_epochs_sum(office):
 
     model = nn.Sequential(nn.Embedding(16, 256), *(nn.Linear(256, 256) for _ in range(8)), nn.Linear(256, 16))
     optimizer, before = alone(office, model, target_samples=64).optimizer, bytes_alive()
+    optimizer._own.may_stay = may_stay
     most = max(bytes_alive() for _ in islice(optimizer.minimize(tokens_loss, ROWS, BATCH), 11))
     adams = sum(it.size for it in optimizer.run.tensors if optimizer.run.groups[it.group]["rule"] != "muon")
-    assert most - before == pytest.approx(4 * optimizer.run.size + 8 * adams, rel=0.05)
+    assert most - before == pytest.approx((4 if may_stay else 8) * optimizer.run.size + 8 * adams, rel=0.05)

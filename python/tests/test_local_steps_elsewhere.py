@@ -66,6 +66,7 @@ def test_a_trainer_takes_the_references_steps_and_saves_only_the_swarms_states(o
     )
     trainer = Own(record.model, settings, train_dataset=[{"rows": it} for it in ROWS], peer=peer)
     trainer.train()
+    assert is_a_state(record, dict(record.model.named_parameters()))
     with trainer.swarm:
         record.note_state()
         saved = [load_file(it) for it in out.glob("*/model.safetensors")]
@@ -88,6 +89,12 @@ def test_lightning_takes_the_references_steps_and_validates_only_the_swarms_stat
             if not is_experimenting():
                 record.note_state()
             return record.loss(record.model, rows)
+
+        def on_before_zero_grad(self, *_):
+            record.note_state()
+            assert is_a_state(record, dict(record.model.named_parameters()))
+
+        on_train_batch_end = on_train_end = on_before_zero_grad
 
         def validation_step(self, rows, _):
             tokens_loss(record.model, rows)
@@ -121,16 +128,16 @@ def test_two_ranks_take_the_references_steps_together(office, monkeypatch):
 
 
 def main(rank, folder):
-    """Each rank looks at its model now and then, and they do so at different times."""
+    """Each rank looks at its model after every batch, and once changes it, at a time of its own."""
     dist.init_process_group("gloo", (folder / "meeting").as_uri(), world_size=2, rank=rank)
-    warnings.filterwarnings("error", ".*(restored|dropped)")
+    warnings.filterwarnings("error", ".*a batch was dropped")
     fix_the_pace(pytest.MonkeyPatch())
     model, batches = network(), []
 
     def loss(model, rows):
         if not is_experimenting():
             record.note(rows)
-            batches.append(rows.tolist())
+            batches.append((rows.tolist(), model[1].weight.mean().item() < 50))
         return tokens_loss(model, rows)
 
     with swarmstep.DistributedOptimizer(model, folder=folder / "run" / "first-peer", **ON_LOOPBACK) as optimizer:
@@ -139,14 +146,17 @@ def main(rank, folder):
         for number, _ in enumerate(optimizer.minimize(loss, ROWS, BATCH // 2)):
             if optimizer.epoch not in record.states:
                 record.states[optimizer.epoch] = {name: it.detach().clone() for name, it in model.named_parameters()}
-            if number % (3 + 2 * rank) == 0:
-                assert is_a_state(record, model.state_dict())
+            assert is_a_state(record, dict(model.named_parameters()))
+            if number == 4 + 8 * rank:
+                model[1].weight.data += 100
             if optimizer.epoch == 4:
                 break
         dist.all_gather_object(everyones := [None, None], batches)
         if rank == 0:
-            others = {tuple(own): theirs for own, theirs in zip(*everyones, strict=True)}
-            record.batches = {tag: [it + others[tuple(it)] for it in own] for tag, own in record.batches.items()}
+            pairs = list(zip(*everyones, strict=True))
+            steps = {tuple(both[0][0]): [row for rows, counts in both if counts for row in rows] for both in pairs}
+            assert sum(len(it) < BATCH for it in steps.values()) == 2
+            record.batches = {tag: [steps[tuple(it)] for it in own] for tag, own in record.batches.items()}
             record.note_state()
             assert_is_the_reference([record])
 

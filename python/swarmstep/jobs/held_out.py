@@ -35,6 +35,8 @@ class HeldOut:
         if epoch < self._due:
             return
         self._due, self._just_evaluated, total = epoch + self._every_epochs, epoch, 0.0
+        if optimizer._own is not None:
+            optimizer._own.take_out()
         model.eval()
         try:
             with torch.no_grad():

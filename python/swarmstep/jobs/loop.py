@@ -82,8 +82,8 @@ class Trainer:
     def train(self, pauses: Pauses, last_epoch: float, invitation: Invitation, **settings: "Unpack[Settings]") -> None:
         with _with_memory(lambda: Optimizer(self._model, invitation, **settings)) as optimizer:
             rest = functools.partial(_rest, optimizer, last_epoch)
-            if optimizer._steps is not None:
-                optimizer._steps.has_host_moments = self._has_host_moments
+            if optimizer._steps is not None and optimizer._own is not None:
+                optimizer._steps.has_host_moments, optimizer._own.may_stay = self._has_host_moments, True
             learner = _with_memory(lambda: self._learner(optimizer), rest)
 
             def may_evaluate() -> bool:

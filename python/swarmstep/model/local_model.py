@@ -102,10 +102,13 @@ class LocalModel:
             self._frozen_sums = Checksums([ours for _, ours in self._frozen] + self._base)
         self._is_loaded, self.has_stale_frozen, self._loaded_kinds = True, False, self._current_kinds()
 
-    def load_trained(self, parameters: _core.Plane) -> None:
-        """Writes the trained parameters of the state that was loaded last."""
+    def load_trained(self, parameters: _core.Plane, is_in_batch: bool = False) -> None:
+        """Writes the trained parameters of the state that was loaded last.
+
+        If that `is_in_batch`, autograd is not told, so that the batch ends without an error. It must not count.
+        """
         for tensor, ours in self._trained:
-            self._load_one(parameters, tensor, ours)
+            self._load_one(parameters, tensor, ours.data if is_in_batch else ours)
         self._trained_sums.go_back()
         torch.clear_autocast_cache()
 
@@ -119,7 +122,7 @@ class LocalModel:
                 yield tensor, ours.device, ours.detach().view(-1) if is_flat else None
 
     def write_trained(self, copies: Mapping[int, torch.Tensor]) -> None:
-        """Writes those that have no such memory, from flat `copies` by their offsets. The others have been written."""
+        """Writes trained parameters from flat `copies`, by their offsets. Any others have been written in place."""
         for tensor, ours in self._trained if copies else []:
             if pieces := self._pieces.get(tensor.name):
                 whole = ours.detach().contiguous()
@@ -131,17 +134,9 @@ class LocalModel:
         self._trained_sums.renew()
         torch.clear_autocast_cache()
 
-    def has_rounded(self, values: Mapping[int, torch.Tensor]) -> bool:
-        """Whether the trained parameters are these flat `values`, by their offsets, in their present types."""
-        for tensor, ours in self._trained:
-            pieces = [(it.tensor, it.of(ours.detach().contiguous())) for it in self._pieces.get(tensor.name, [])]
-            for place, own in pieces or [(tensor, ours.detach())]:
-                if not torch.equal(values[place.offset].to(own).view(own.shape), own):
-                    return False
-        return True
-
     def has_trained_edits(self) -> bool:
-        """As `is_edited`, for another thread than the loop's."""
+        """As `is_edited`, but for the frozen parameters."""
+        self._check_places()
         return bool(self._trained_sums.differ())
 
     @property

@@ -139,12 +139,7 @@ class Member:
         planes = self._take_planes(turn)
         if reload or self._loaded_state != turn.state:
             self._prepare_load()
-            adopt = functools.partial(self._adopt, turn, planes, MOST_LOAD_TRIES)
-            # A signal's handler may save the model, or raise so that the loop does. It must find a whole state.
-            if threading.current_thread() is threading.main_thread():
-                _core.call_without_handlers(adopt)
-            else:
-                adopt()
+            call_without_handlers(functools.partial(self._adopt, turn, planes, MOST_LOAD_TRIES))
         self._turn, self._last_turn = None if turn.is_last else turn, turn
         self._weight_per_sample = weight_per_sample or self._weight_per_sample
 
@@ -338,6 +333,14 @@ class Member:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
         self.close()
+
+
+def call_without_handlers(load: Callable[[], None]) -> None:
+    """A signal's handler may save the model, or raise so that the loop does. It must find a whole state."""
+    if threading.current_thread() is threading.main_thread():
+        _core.call_without_handlers(load)
+    else:
+        load()
 
 
 def count_samples(batches: Sequence[Batch] | int) -> int:

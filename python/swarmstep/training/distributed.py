@@ -235,7 +235,7 @@ class DistributedOptimizer(Optimizer):
             facts = _Turn(*(getattr(turn, name) for name in _Turn._fields))
             offer = _Offer(facts, weight, self._node.saved_before(turn), super()._step_rows())
         # The own weights of another epoch are about to be given up.
-        is_ahead = self._own is not None and not reload and (offer is None or offer.turn.tag == self._last_tag)
+        is_ahead = offer is None or (offer.turn.tag, offer.turn.state) == (self._last_tag, self._loaded_state)
         moves = self._own.moves if self._own is not None and is_ahead else 0
         return _Need(None if reload else self._loaded_state, self._local.has_stale_frozen, offer, moves)
 
@@ -248,7 +248,7 @@ class DistributedOptimizer(Optimizer):
             parameters = self._broadcast(parameters, self.run.tensors + self.run.averaged)
             if any(it.has_stale_frozen for it in needs):
                 fixed = self._broadcast(fixed, self.run.fixed)
-        moves = needs[0].moves if needs[0].state == turn.state else 0
+        moves = needs[0].moves
         is_behind = moves > 0 and any((it.state, it.moves) != (turn.state, moves) for it in needs)
         self._last_tag, self._next_own = turn.tag, (moves, self._broadcast_own() if is_behind else None)
         if not self._is_peer:
@@ -262,7 +262,7 @@ class DistributedOptimizer(Optimizer):
         def fill(flat: torch.Tensor) -> None:
             if self._is_peer and self._own is not None:
                 for offset, values in self._own.values.items():
-                    flat[offset : offset + len(values)].copy_(self._own.read(offset))
+                    flat[offset : offset + len(values)].copy_(values)
 
         dist.broadcast(flat := self._flat(self.run.tensors, fill), 0)
         return flat

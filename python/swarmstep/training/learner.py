@@ -94,14 +94,9 @@ class Learner:
         return self._objective.scale
 
     def train(self) -> Iterator[Tensor | None]:
-        try:
-            with closing(self.batches()) as batches:
-                for drawn in batches:
-                    yield self.learn(drawn)
-        finally:
-            # This may run in a forked child.
-            if self._optimizer._node.is_open():
-                self._optimizer._show_state()
+        with closing(self.batches()) as batches:
+            for drawn in batches:
+                yield self.learn(drawn)
 
     def batches(self, limit: int | None = None, **loading: "Unpack[Loading]") -> Generator[Drawn, None, None]:
         """Until the run or the stream ends, or `limit` batches. It replaces any earlier one."""
@@ -135,6 +130,7 @@ class Learner:
                 self._refuse_other_size()
                 if self._experiments:
                     self._check_again()
+                optimizer._put_in_own_weights()
                 mean = objective.backward(drawn.batch if self._has_the_runs_size(drawn) else None)
                 objective.adapt_scale(optimizer._finish(drawn, mean, objective.scale))
             finally:

@@ -34,10 +34,6 @@ class _Moments(NamedTuple):
     means: dict[int, tuple[Tensor, float]]
 
 
-class _EditedError(Exception):
-    pass
-
-
 class LocalSteps(Sums):
     """Its sums hold only the averaged buffers. The rest of a contribution is read from the `weights` when it is cut."""
 
@@ -55,18 +51,22 @@ class LocalSteps(Sums):
         """That of the batches which are in the rules, and in no step yet."""
         self._learnt = 0
         """The samples of this epoch that the first moments have."""
-        self._is_just_cut = False
+        self._is_just_cut = self._has_given_up = False
         self._at_cut: _Moments | None = None
         self._share = 0.0
         """This peer's usual part of an epoch, once it has had one."""
+        self._usual = float(run.target)
         self._last_batch = self._short_epochs = 0
         super().__init__(node, weights.lock)
 
     def begin_turn(self, turn: _core.Turn) -> None:
-        """The model has the turn's state by now, or own weights that began from it."""
+        """The turn's state has been loaded by now."""
         with self.lock, arithmetic():
             last, self._turn = self._turn, turn
             if last is not None and (last.tag, last.state) == (turn.tag, turn.state):
+                if self._has_given_up:
+                    self._go_back_to(None)
+                    self._begin_pace(turn)
                 return self.pace.plan(turn.due_in_s, time.monotonic())
             self.give_up("missed_epoch")
             self._weights.go_back()
@@ -76,8 +76,11 @@ class LocalSteps(Sums):
             if own:
                 # In short epochs shares swing from one to the next.
                 self._share = ((self._share or own / everybodys) + own / everybodys) / 2
-            usual = turn.target * (self._share or 1 / max(peers, 1))
-            self.pace = Pace(self._aim, turn.target, usual, time.monotonic())
+            self._usual = turn.target * (self._share or 1 / max(peers, 1))
+            self._begin_pace(turn)
+
+    def _begin_pace(self, turn: _core.Turn) -> None:
+        self.pace, self._has_given_up = Pace(self._aim, turn.target, self._usual, time.monotonic()), False
 
     def give_up(self, reason: str) -> None:
         """The own weights are about to be lost, so no batch that led to them can count."""
@@ -85,15 +88,19 @@ class LocalSteps(Sums):
             self._deliver()
             for total in self._sums.values():
                 total.drop(reason)
-            self._waiting_weight, self.pace.waiting = 0.0, 0
+            self._waiting_weight, self.pace.waiting, self._has_given_up = 0.0, 0, True
 
     def _keep_moments_of(self, sealed: int) -> None:
         """No batch that has missed its epoch may move a later one."""
         at_cut, learnt = self._at_cut, self._learnt
         self._at_cut, self._learnt, self._is_just_cut = None, 0, False
-        for offset, rule in self._rules.items() if sealed != learnt else []:
-            if at_cut is not None and at_cut.samples == sealed:
-                mean, rule.mean_filled = at_cut.means[offset]
+        if sealed != learnt:
+            self._go_back_to(at_cut if at_cut is not None and at_cut.samples == sealed else None)
+
+    def _go_back_to(self, moments: _Moments | None) -> None:
+        for offset, rule in self._rules.items():
+            if moments is not None and offset in moments.means:
+                mean, rule.mean_filled = moments.means[offset]
                 rule.mean.copy_(mean)
             else:
                 rule.mean.zero_()
@@ -121,7 +128,6 @@ class LocalSteps(Sums):
                 # Some tensors may have been stepped, and others not.
                 self._rules.clear()
                 self._at_cut, self._waiting_weight = None, 0.0
-                self._weights.note_move()
                 self._weights.go_back()
                 raise
 
@@ -181,8 +187,6 @@ class LocalSteps(Sums):
             for offset, position in self._positions() if weight else []:
                 devices.at(position.device).download([(offset, position)], write)
             total.download(self._node.write_sum)
-            if self._weights.are_edited():
-                raise _EditedError
 
         def write(offset: int, values: Values) -> None:
             state = torch.empty(len(values), dtype=torch.float32, device="cpu")
@@ -190,14 +194,7 @@ class LocalSteps(Sums):
             self._node.write_sum(offset, state.sub_(torch.from_numpy(values)).mul_(weight).numpy())
 
         with arithmetic():
-            try:
-                if self._weights.are_edited():
-                    self._node.deliver_sum([], lambda: None)
-                    raise _EditedError
-                self._node.deliver_sum(counted, download, total.buffer_growth(), math.sqrt(total.squared_length))
-            except _EditedError:
-                for _ in counted:
-                    self._node.count_dropped("parameters_changed")
+            self._node.deliver_sum(counted, download, total.buffer_growth(), math.sqrt(total.squared_length))
 
     def _positions(self) -> Iterator[devices.Part]:
         """Where each tensor has got to. The batches that wait for a step make a part of one, on a copy.
@@ -206,7 +203,7 @@ class LocalSteps(Sums):
         """
         rate = self._rate() * min(self.pace.waiting / self.pace.each, 1.0)
         for offset, rule in self._rules.items():
-            values = self._weights.read(offset)
+            values = self._weights.values[offset]
             if not self._waiting_weight:
                 yield offset, values
                 continue

@@ -4,7 +4,7 @@ import math
 import warnings
 import weakref
 from collections.abc import Callable, Iterator, Sequence, Sized
-from contextlib import ExitStack, contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from typing import TYPE_CHECKING, Any, NoReturn, SupportsFloat
 
 import torch
@@ -15,7 +15,7 @@ from ..data import checks
 from ..errors import LossError, ModelMismatchError
 from ..model.local_model import LocalModel
 from ..model.own_weights import OwnWeights
-from ..peer.member import Invitation, Member, Settings, count_samples
+from ..peer.member import Invitation, Member, Settings, call_without_handlers, count_samples
 from ..peer.records import Batch, Run
 from .examples import hash_of
 from .experiments import Terms
@@ -52,8 +52,8 @@ class Optimizer(Member, torch.optim.Optimizer):
     The constructor returns once `model` has the swarm's state. From then on its parameters change only in `minimize`
     and `restore`. The rule, its settings and the schedule are the run's: `param_groups` only shows them.
 
-    In a run with local steps the model moves on from the swarm's state in mid-epoch. It has that state again whenever
-    you call it or its `state_dict` between batches, and after the loop, `restore` and `close`.
+    In a run with local steps the model has this peer's own weights while the loss and its gradient are computed.
+    Between batches it has the swarm's state.
     """
 
     _STEP_DEPTH = 3
@@ -115,7 +115,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             self._local.check_members()
             self._hand_in([])
             self._take_turn(reload=self._is_edited())
-            self._show_state()
+            self._take_out_own_weights()
 
     @property
     def local_steps_taken(self) -> int:
@@ -125,12 +125,16 @@ class Optimizer(Member, torch.optim.Optimizer):
     def report_held_out_loss(self, loss: SupportsFloat) -> None:
         if self._own is None or not self._own.are_in_model:
             return super().report_held_out_loss(loss)
-        message = "a held-out loss is not reported, as the model has this peer's own weights: call restore() first"
+        message = "a held-out loss is not reported, as the model has this peer's own weights: report between batches"
         warnings.warn(message, stacklevel=2)
 
-    def _show_state(self) -> None:
+    def _put_in_own_weights(self) -> None:
         if self._own is not None:
-            self._own.show_state()
+            self._own.put_in()
+
+    def _take_out_own_weights(self) -> None:
+        if self._own is not None and not self._own.may_stay:
+            self._own.take_out()
 
     def _rows_for(self, batch_size: int) -> int:
         """The size of the next batch. Under local steps it is no larger than a step, if its size changes nothing."""
@@ -209,12 +213,23 @@ class Optimizer(Member, torch.optim.Optimizer):
         # The load may run on another thread, and must take its turn with the loop's work on a card.
         self._loops_streams = [device.this_threads_stream() for device in self._local.devices]
 
-    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
+    @contextmanager
+    def _on_loops_streams(self) -> Iterator[None]:
         with ExitStack() as stack:
             for enter in self._loops_streams:
                 stack.enter_context(enter())
+            yield
+
+    def _adopt(self, turn: _core.Turn, planes: tuple[_core.Plane, _core.Plane], tries: int) -> None:
+        # An edit of the model leaves the own weights as they are, unless the model is their only place.
+        if self._own is not None and (turn.state != self._loaded_state or self._own.may_stay):
             if self._steps is not None:
                 self._steps.give_up("parameters_changed")
+            self._own.forget()
+        super()._adopt(turn, planes, tries)
+
+    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
+        with self._on_loops_streams():
             self._local.load(parameters, fixed)
             if self._own is not None:
                 self._own.note_load(parameters)
@@ -238,10 +253,14 @@ class Optimizer(Member, torch.optim.Optimizer):
     def _guarded(self, has_batch: bool = False) -> Iterator[None]:
         """What a batch that raises has made of the buffers never reaches the run."""
         try:
-            with self._own.in_use() if has_batch and self._own is not None else nullcontext():
-                yield
+            yield
         except BaseException as error:
-            self._on_failure(error)
+            try:
+                if self._own is not None and self._own.are_in_model:
+                    self._prepare_load()
+                    call_without_handlers(self._on_loops_streams()(self._take_out_own_weights))
+            finally:
+                self._on_failure(error)
             if has_batch and self._turn is not None and self._node.is_open():
                 self._node.count_dropped("interrupted")
             self._local.restore_buffers()
@@ -280,6 +299,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         card = self._card_to_run_ahead_of(needs_results=is_stream and fingerprint is None)
         self._local.check(card)
         is_edited = self._is_known_edited or self._local.finds_edits(card)
+        self._take_out_own_weights()
         if is_edited is True:
             self._drop("parameters_changed")
             self._note_edit()
