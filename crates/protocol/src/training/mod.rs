@@ -628,9 +628,9 @@ impl Training {
             self.offer_what_is_kept(cx, task);
         }
         if let Outlook::Due { top_up: Some(lacking), .. } = task.outlook {
-            let part = self.cut_samples().max(self.shares.dealt);
-            self.last_top_up = last_top_up(cx.charter.target, task.seats, part, lacking);
-            self.part_of_top_up = Samples(lacking.0.saturating_mul(part.0) / cx.charter.target.0);
+            let (cut, dealt) = (self.cut_samples(), self.shares.dealt);
+            self.last_top_up = last_top_up(cx.charter.target, task.seats, cut, dealt, lacking);
+            self.part_of_top_up = Samples(lacking.0.saturating_mul(cut.max(dealt).0) / cx.charter.target.0);
         }
         let has_cut = self.has_cut();
         let turn_over = task.window.filter(|_| self.has_done_its_part(task, self.epoch) && !has_cut);

@@ -79,12 +79,15 @@ pub(crate) fn quota(
     Some(limit(target, wanted))
 }
 
-/// The fewest samples in the last contribution of a peer that does this `part` of an epoch which is `lacking` so many.
+/// The fewest samples in the last contribution of a peer that has `cut` so many, and was `dealt` so many, of an epoch which
+/// is `lacking` so many.
 ///
 /// Top-ups are cut when the forecast says, so a trainer that is behind it cuts too few. If all used their last
 /// contributions so, the epoch could not close. No peer of a large swarm is made to fill the whole gap by itself.
-pub(crate) fn last_top_up(target: Samples, peers: usize, part: Samples, lacking: Samples) -> Samples {
-    let part = part.max(share(target, 1.0, peers as f64));
+/// But most seats may be helpers', so a peer also answers for as large a share of the gap as it has done of the rest.
+pub(crate) fn last_top_up(target: Samples, peers: usize, cut: Samples, dealt: Samples, lacking: Samples) -> Samples {
+    let of_the_gap = Samples(lacking.0.saturating_mul(cut.0) / target.0.saturating_sub(lacking.0).max(1));
+    let part = cut.max(dealt).max(share(target, 1.0, peers as f64)).max(of_the_gap.min(lacking));
     lacking.min(part + part)
 }
 
@@ -176,6 +179,12 @@ mod tests {
         let quota = |outlook| quota(TARGET, 4, Samples(400), true, outlook, pace(1));
         assert_eq!(quota(due(9000, Some(Samples(250)))), Some(Samples(250)));
         assert_eq!(quota(Outlook::Unknown), Some(Samples(100)));
+    }
+
+    #[test]
+    fn a_last_top_up_fills_as_much_of_the_gap_as_its_trainer_has_done_of_the_rest_and_as_much_again() {
+        let least = |cut| last_top_up(TARGET, 100, Samples(cut), Samples(0), Samples(800));
+        assert_eq!([least(200), least(20)], [Samples(800), Samples(160)]);
     }
 
     #[test]

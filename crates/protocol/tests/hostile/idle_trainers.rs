@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Activity, Computed, Epoch, Peer, Work};
+use swarmstep_protocol::{Activity, Charter, Computed, Epoch, Peer, Samples, Work};
 
 use crate::RECOVERY;
 use crate::swarm::{Mishap, Steady, Swarm, Trainer, charter};
@@ -26,6 +26,27 @@ impl Trainer for Pausing {
         let takes = if self.0 == 0 { FOREVER } else { Duration::from_millis(20) };
         self.0 = self.0.saturating_sub(1);
         (takes, Computed::consecutive(first_sample, 1))
+    }
+}
+
+/// Its batches come sixteen at a time, as from a slow loader with that many workers.
+struct Bursts(u32);
+
+impl Trainer for Bursts {
+    fn compute(&mut self, _: &Peer, _: Epoch, first_sample: u64) -> (Duration, Computed) {
+        self.0 += 1;
+        (Duration::from_millis(if self.0 % 16 == 1 { 4000 } else { 2 }), Computed::consecutive(first_sample, 4))
+    }
+}
+
+#[test]
+fn a_lone_trainer_whose_batches_come_in_bursts_closes_its_first_epoch_beside_helpers() {
+    for seed in 1..=3 {
+        let charter = Charter { target: Samples(1600), ..charter() };
+        let trainer = |at| if at == 5 { Box::new(Bursts(0)) as Box<dyn Trainer> } else { Box::new(Pausing(0)) };
+        let mut swarm = Swarm::of(seed, charter, 6, trainer);
+        // The target takes it 100 s.
+        assert!(swarm.closes(1, Duration::from_secs(140)), "seed {seed}");
     }
 }
 

@@ -1,0 +1,24 @@
+# HANG 2156: a trainer whose batches came in bursts closed no epoch beside helpers
+
+**Fixed.** An independent test of the round, by a model, found it.
+
+## How it showed
+
+One trainer had a slow loader with 16 workers, and five peers only helped. It spent its six contributions short of the target, and the epoch was skipped. `epoch` rose, and no step was taken.
+
+## Cause
+
+After each burst its pace was far too high, so it cut once for each. Its last contribution needed only twice its part, and with no share dealt yet that was the target over all seats, the helpers' too.
+
+## Fix
+
+In `last_top_up`, a trainer also answers for as large a share of what the epoch lacks as it has done of the rest. A lone trainer so keeps its last contribution until that reaches the target.
+Nothing changes while the epoch lacks half of its target or less.
+
+## Tests
+
+`a_lone_trainer_whose_batches_come_in_bursts_closes_its_first_epoch_beside_helpers` in `crates/protocol/tests/hostile/idle_trainers.rs`, and a unit test in `quota.rs`.
+
+## Cost
+
+The pace is as it was, so such a trainer still makes up to six uploads for an epoch.
