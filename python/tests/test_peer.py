@@ -3,6 +3,7 @@
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import cycle, pairwise
 
 import numpy as np
@@ -198,3 +199,21 @@ def test_a_loop_that_draws_its_rows_may_not_give_only_their_number(office):
     batch = peer.draw(8)
     with pytest.raises(swarmstep.DataSetError, match="the batch itself"):
         peer.step(gradient(peer.parameters, batch.rows), len(batch))
+
+
+def test_empty_batches_do_not_shrink_the_weight_of_those_that_name_none(office):
+    office.init(4, target_samples=48, rows=4096)
+    first, seals = office.first(), []
+
+    def train(peer):
+        with suppress(swarmstep.StoppedError):
+            for is_empty in cycle([False, False, True]):
+                peer.step(np.ones(4), peer.draw(4), weight=0 if is_empty else None)
+                seals.extend(peer.seals() if peer is first else [])
+                time.sleep(0.02)
+
+    with ThreadPoolExecutor() as pool, first, office.join("ada", first.address) as ada:
+        work = [pool.submit(train, it) for it in (first, ada)]
+        wait_until(lambda: sum(len({it.peer for it in seal.contributions}) == 2 for seal in list(seals)) > 4)
+    assert [it.result() for it in work] == [None] * 2
+    assert all(it.weight % 4 == 0 for seal in seals for it in seal.contributions)

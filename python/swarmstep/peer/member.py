@@ -174,9 +174,12 @@ class Member:
         return batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
 
     def _estimate_weight(self, samples: int) -> float | None:
-        """The weight of a batch that has none. Weighed by its rows beside others' tokens, it would hardly count."""
+        """The weight of a batch that has none. Weighed by its rows beside others' tokens, it would hardly count.
+
+        It is never less than its rows. The mean has empty batches and earlier guesses in it, and would shrink to zero.
+        """
         mean = self._weight_per_sample
-        if mean is None or mean == 1:
+        if mean is None or mean <= 1:
             return None
         if not self._has_estimated:
             self._has_estimated = True
