@@ -12,7 +12,7 @@ which keeps a state as small as the weights and gives the coded step its error f
 | --- | --- | --- |
 | Where is the inner state? | Batches are added straight into Muon's momentum, which takes the room of the epoch's sum. A test counts the tensors, on a processor | Nesterov's term needs a further array, and gained 0.004 |
 | A cut comes in mid-step | The batches that wait make a part of a step, on a copy | Leaving them out would name samples that the update lacks |
-| A second cut | It is the whole movement again, weighed by the new batches. So the mean is a point on the path, whichever are sealed | Only the further movement would dilute the mean. A difference that makes the sum exact is wrong if the first is left out. A lone trainer that cut at 96 of 256 lost about 2 of 8 steps |
+| A second cut | It is the difference that makes the sum exact | Only the further movement would dilute the mean. The whole movement again, weighed by the new batches, [made a blend](bugs/wrong-2154-second-cut-blends-two-movements.md) |
 | Batches that miss their epoch | The first moments are copied to the host at the first batch after a cut, and put back if only the cut is sealed. Otherwise they are dropped | Dropping them in every epoch is simpler, and costs 1.8% |
 | How large is a step? | What is left of the trainer's expected share, over the steps left. The share is that of earlier seals, held to the forecast | A share from the last seal alone swung between 5 and 77 steps in epochs of 0.3 s |
 | Which weights does the user see? | The swarm's, between batches: see [own weights](own-weights.md) | Hooks that swapped them took no memory, and caused about ten bugs |

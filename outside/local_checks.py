@@ -17,7 +17,7 @@ ROUNDING = 1e-4
 
 @dataclass(frozen=True)
 class Movement:
-    """One contribution."""
+    """One contribution, or several that follow each other on one path."""
 
     weight: float
     named: list[Event]
@@ -26,12 +26,21 @@ class Movement:
 
     @property
     def taken(self) -> list[Event]:
-        """A second contribution also has the movement of the first."""
         return self.path[: max(map(self.path.index, self.named)) + 1]
 
+    @property
+    def before(self) -> list[Event]:
+        """The batches of earlier contributions."""
+        return self.path[: min(map(self.path.index, self.named))]
+
     def bounds(self) -> Iterator[tuple[int, float, float]]:
-        """Each batch's seed, and the least and the most of it. A step that is cut short may be any part of a step."""
-        taken = self.taken
+        """The least and the most of each batch in the weighted movement, and then of what was sent `before`."""
+        so_far, sent = (sum(len(it["ids"]) for it in batches) for batches in (self.taken, self.before))
+        yield from ((seed, so_far * low, so_far * high) for seed, low, high in self._shares(self.taken))
+        yield from ((seed, -sent * high, -sent * low) for seed, low, high in self._shares(self.before))
+
+    def _shares(self, taken: list[Event]) -> Iterator[tuple[int, float, float]]:
+        """A step that is cut short may be any part of a step."""
         rows = Counter(it["local_step"] for it in taken for _ in it["ids"])
         following = self.path[len(taken) :][:1]
         for it in taken:
@@ -54,6 +63,16 @@ def movements(history: History, seal: Event) -> list[Movement] | None:
     return found
 
 
+def joined(moves: list[Movement]) -> list[Movement]:
+    found: list[Movement] = []
+    for move in sorted(moves, key=lambda it: (it.path[0]["seed"], len(it.before))):
+        if found and found[-1].taken == move.before:
+            last = found.pop()
+            move = Movement(last.weight + move.weight, last.named + move.named, move.path)
+        found.append(move)
+    return found
+
+
 def amounts(column: ledger.Values, seeds: list[int]) -> dict[int, float] | None:
     """How much of each of these batches is in the column. `None` if it has anything else."""
     batches = np.array([ledger.column(it, len(column)) for it in seeds], float).reshape(-1, len(column)).T
@@ -72,14 +91,15 @@ def flaws(step: ledger.Values, tag: int, moves: dict[int, list[Movement] | None]
     for move in own:
         if move.weight != (rows := sum(len(it["ids"]) for it in move.named)):
             yield f"weighs a movement of {rows} rows as {move.weight}"
-        for seed, low, high in move.bounds():
-            least[seed] += local["outer_lr"] * move.weight / total * low
-            most[seed] += local["outer_lr"] * move.weight / total * high
+    for seed, low, high in (bound for move in joined(own) for bound in move.bounds()):
+        least[seed] += local["outer_lr"] / total * low
+        most[seed] += local["outer_lr"] / total * high
+    corrected = {it["seed"] for move in joined(own) for it in move.before}
     if (found := amounts(step[:, tag], list(most))) is None:
         yield "is moved by a batch that is in none of its contributions"
         return
     for seed, amount in found.items():
-        if amount < ROUNDING:
+        if amount < ROUNDING and seed not in corrected:
             yield "lacks a batch of one of its contributions"
         elif not local["beta1"] and not least[seed] - ROUNDING < amount < most[seed] + ROUNDING:
             yield f"has {amount:.4f} of a batch, and not {least[seed]:.4f} to {most[seed]:.4f}"

@@ -68,6 +68,7 @@ class Turn:
     batch_size: int | None
     loss_tolerance: float | None
     def take_planes(self) -> tuple[Plane, Plane]: ...
+    def follows(self, earlier: Turn) -> bool: ...
 
 class Node:
     key: str

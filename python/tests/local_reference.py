@@ -136,7 +136,7 @@ class Reference:
     def epoch(self, tag, state, sealed):
         """Each of the `sealed` sets of rows' movement and weight."""
         weights, waiting, steps, found, kept, seen = state, [], 0, [], self.firsts, {}
-        rows_waiting = 0
+        rows_waiting, so_far = 0, [dict.fromkeys(self.groups, 0.0)]
         for rows in self.record.batches.get(tag, []):
             waiting.append(self.gradient(weights, rows))
             seen[tuple(rows)] = waiting[-1][1]
@@ -148,10 +148,12 @@ class Reference:
             position, firsts, seconds = self.stepped(weights, waiting, rate * share)
             if ends_step:
                 weights, self.firsts, self.seconds, waiting, steps = position, firsts, seconds, [], steps + 1
+            so_far.append({name: (state[name] - position[name]) * sum(seen.values()) for name in self.groups})
             for own in sealed:
                 if set(rows) <= own == own & {row for batch in seen for row in batch}:
                     weight = sum(count for batch, count in seen.items() if set(batch) <= own)
-                    found.append(({name: state[name] - position[name] for name in self.groups}, weight))
+                    sent = so_far[next(at for at, batch in enumerate(seen) if set(batch) <= own)]
+                    found.append(({name: (it - sent[name]) / weight for name, it in so_far[-1].items()}, weight))
                     # Muon has taken in the batches that wait for a step. Adam has not.
                     kept = {n: (firsts if it["rule"] == "muon" else self.firsts)[n] for n, it in self.groups.items()}
         # A peer has moments for two points of its path, and knows only of the seal whose state it is given.

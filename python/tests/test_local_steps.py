@@ -8,6 +8,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from itertools import count, islice
 
 import numpy as np
@@ -110,6 +111,50 @@ def test_uneven_peers_with_second_cuts_and_missed_epochs_take_the_references_ste
         it.result()
         record.states = {epoch: state for epoch, state in record.states.items() if epoch <= last}
     assert_is_the_reference(records, outer_momentum=0)
+
+
+def test_a_trainers_contributions_to_one_epoch_add_up_to_its_whole_movement(office, monkeypatch):
+    """Beside helpers a new trainer cuts at its seat's share, and then tops up."""
+    fix_the_pace(monkeypatch)
+    record = alone(office, target_samples=96)
+    for name in "ab":
+        office.join(name, record.optimizer.address)
+    stalls = count()
+    while not any(len(it.contributions) > 1 for it in record.seals.values()):
+        record.train(record.optimizer.epoch + 1, lambda: time.sleep(1.5 if next(stalls) % 10 == 9 else 0))
+    for epoch, seal in record.seals.items():
+        spans = tuple(span for it in seal.contributions for span in it.spans)
+        record.seals[epoch] = replace(seal, contributions=[replace(it, spans=spans) for it in seal.contributions[:1]])
+    assert_is_the_reference([record])
+
+
+def test_muon_holds_a_matrix_that_has_no_gradient_however_long_that_lasts():
+    group = {"momentum": 0.5, "matrix": (4, 4), "transposed": False}
+    rule, gradient, sizes = inner.Muon(group, torch.zeros(32), (2, 4, 4)), torch.randn(32), []
+    for _ in range(160):
+        rule.begin()
+        rule.add(gradient, 1.0)
+        sizes.append(rule.direction(1.0, is_taken=True).view(2, 16).norm(dim=1))
+        gradient[:16] = 0
+    idle, busy = torch.stack(sizes).T
+    assert idle[0] > 1 and idle[1:].eq(0).all() and busy.gt(1).all()
+
+
+@pytest.mark.parametrize("name", ["used", "unused"])
+def test_unsound_own_weights_go_back_to_the_state_and_the_epoch_closes(office, name):
+    model = nn.ParameterDict({"used": torch.zeros(4), "unused": torch.zeros(4)})
+    office.init(model, PLAIN_ADAM, **KEYS)
+    optimizer = office.first(model)
+    offset = next(it.offset for it in optimizer.run.tensors if it.name == name)
+    loop = optimizer.minimize(lambda _, at: ((model["used"] - 1).square().sum(), len(at)), ROWS, BATCH)
+    with pytest.warns(UserWarning, match="dropped") as told:
+        for number, _ in enumerate(islice(loop, 100)):
+            if number == 2:
+                optimizer._own.values[offset].fill_(math.nan)
+            if optimizer.epoch:
+                break
+    assert sum("goes back to the swarm's state" in str(it.message) for it in told) == 1
+    assert optimizer.seals()[-1].samples >= TARGET and model["used"].gt(0).all() and model["unused"].eq(0).all()
 
 
 def test_between_batches_the_model_has_the_swarms_state_and_no_hooks(office, monkeypatch):
@@ -446,6 +491,34 @@ def test_a_lowered_rate_holds_in_the_first_epoch_after_a_rollback_to_before_it(o
         wait_until(lambda: len(states_after(saved + 1)) > 1)
     training.result()
     assert 0 < (states_after(saved + 1)[1] - states_after(saved)[0]).abs().mean() < 3 * STEPS * 1e-5
+
+
+def test_a_rollback_reaches_a_trainers_moments(office):
+    model = nn.ParameterDict({"steady": torch.zeros(4), "undone": torch.zeros(4)})
+    office.init(model, PLAIN_ADAM, **KEYS | {"checkpoint_every": 1, "clip_norm": 1e6})
+    first, saved, undone, states = office.first(model), None, [], []
+    for name in "ab":
+        office.join(name, first.address)
+
+    def loss(_, rows):
+        has_spike = saved is not None and not undone
+        return model["steady"].sum() * (1000 if has_spike else 1) + model["undone"].sum() * has_spike, len(rows)
+
+    with ThreadPoolExecutor() as pool:
+        for _ in first.minimize(loss, ROWS, BATCH):
+            time.sleep(0.05)
+            for _ in first.seals():
+                saved = saved or first.saved
+                if model["undone"].any() and not undone:
+                    words = "--dir", office.dir, "--peer", first.address, "--yes"
+                    undone.append(pool.submit(command, "rollback", "--to", saved, *words))
+            if undone and undone[0].done():
+                undone[0].result()
+                if not states or states[-1][0] != first.state_hash:
+                    states.append((first.state_hash, model["steady"][0].item(), model["undone"][0].item()))
+                if len(states) == 6:
+                    break
+    assert states[-1][2] == 0 and states[-3][1] - states[-1][1] > 0.01 * STEPS
 
 
 def test_an_export_in_mid_epoch_is_the_swarms_state_and_a_run_that_resumes_it_is_told_of_its_steps(office):

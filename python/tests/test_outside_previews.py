@@ -17,8 +17,8 @@ MOVES = {
     TAG: [Movement(8, PATH[:2], PATH), Movement(8, PATH[2:4], PATH), Movement(8, OTHER[:1], OTHER)],
     TAG - 1: [Movement(4, EARLIER[:1], EARLIER)],
 }
-RIGHT = {0: 1 / 3, 1: 1 / 3, 2: 1 / 6, 3: 1 / 6, 10: 1 / 3}
-"""The first trainer's second contribution also has the movement of its first."""
+RIGHT = {0: 1 / 3, 1: 1 / 3, 2: 1 / 3, 3: 1 / 3, 10: 1 / 3}
+"""The first trainer's two contributions add up to its whole movement."""
 
 
 @pytest.mark.parametrize(
@@ -29,11 +29,12 @@ RIGHT = {0: 1 / 3, 1: 1 / 3, 2: 1 / 6, 3: 1 / 6, 10: 1 / 3}
         ({10: 0}, {}, 0.5, "lacks a batch"),
         ({11: 0.01}, {}, 0.5, "in none of its contributions"),
         ({0: 1 / 6, 1: 1 / 6}, {}, 0, "of a batch, and not"),
+        ({2: 1 / 6, 3: 1 / 6}, {}, 0, "of a batch, and not"),
         ({10: 0.34}, {}, 0, "of a batch, and not"),
         ({}, {20: 0.1}, 0, "no moment should keep"),
         ({}, {20: 0.1, 21: 0.01}, 0.5, "was not sealed"),
     ],
-    ids=["right", "momentum", "lost", "late", "second cut", "weight", "wrong tag", "unsealed momentum"],
+    ids=["right", "momentum", "lost", "late", "second cut", "blend", "weight", "wrong tag", "unsealed momentum"],
 )
 def test_a_local_step_must_be_the_mean_of_the_movements_that_its_seal_names(own, earlier, beta1, blamed):
     step = np.zeros((HEIGHT, 8), np.float32)

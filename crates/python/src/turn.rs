@@ -88,6 +88,11 @@ impl Turn {
     fn take_planes(&mut self) -> (Plane, Plane) {
         std::mem::take(&mut self.planes)
     }
+
+    /// Whether its history has all of an earlier turn's, and the organiser has ordered no rollback since.
+    fn follows(&self, earlier: &Self) -> bool {
+        self.seal.has_behind_it(earlier.seal.rank()) && self.seal.eras.rollback == earlier.seal.eras.rollback
+    }
 }
 
 /// Tensors end to end, in chunks of one length but for the last.

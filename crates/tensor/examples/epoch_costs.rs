@@ -101,7 +101,14 @@ fn mean(chunks: &[Chunk]) {
 /// A transformer's layer has these matrices.
 fn muon(chunks: &[Chunk]) {
     let threads = std::env::var("THREADS").map_or(1, |text| text.parse().expect("a number"));
-    let order = StepOrder { number: 1, clip: Clip::NONE, format: CODEC.format(Stage::Update), seed: 0, threads };
+    let order = StepOrder {
+        number: 1,
+        clip: Clip::NONE,
+        format: CODEC.format(Stage::Update),
+        seed: 0,
+        threads,
+        holds_idle: true,
+    };
     for (shape, share) in
         [([WIDTH, WIDTH], 1.0 / 3.0), ([4 * WIDTH, WIDTH], 1.0 / 3.0), ([WIDTH, 4 * WIDTH], 1.0 / 3.0)]
     {

@@ -34,7 +34,7 @@ fn main() {
             median_ms(|| {
                 step.clear();
                 for (shard, state) in shards.iter().zip(&mut states) {
-                    let order = StepOrder { number: 1, clip: Clip::NONE, format, seed: 0, threads };
+                    let order = StepOrder { number: 1, clip: Clip::NONE, format, seed: 0, threads, holds_idle: true };
                     let mean = shard.chunks().map(|index| mean[index as usize].clone()).collect();
                     let (chunks, next) = model.step_shard(shard, state.as_ref(), mean, &order).expect("it fits");
                     step.extend(chunks);

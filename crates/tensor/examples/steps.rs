@@ -31,7 +31,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     while !input.fill_buf()?.is_empty() {
         let mut update = vec![Chunk::read_from(&mut input, len)?];
         if model.steps_at_owners() {
-            let order = StepOrder { number, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1 };
+            let order =
+                StepOrder { number, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1, holds_idle: true };
             let (step, next) = model.step_shard(&model.shards()[0], kept.as_ref(), update, &order)?;
             (update, kept) = (step.iter().map(Coded::decode).collect(), Some(next));
         }

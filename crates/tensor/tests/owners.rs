@@ -11,7 +11,8 @@ use swarmstep_tensor::{
 };
 
 const SCHEDULE: Schedule = Schedule { peak_rate: 0.05, warmup_steps: 3, decay: Decay::None };
-const ORDER: StepOrder = StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 7, threads: 1 };
+const ORDER: StepOrder =
+    StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 7, threads: 1, holds_idle: true };
 
 const ROLES: [Role; 5] = [Role::MATRIX, Role::TRANSPOSED_MATRIX, Role::Embedding, Role::Table, Role::Vector];
 
@@ -208,6 +209,20 @@ fn after_its_state_is_lost_adam_warms_up_in_ten_steps_and_muon_does_not() {
     let late = shares(table, 100);
     assert!((late[0] - 0.1).abs() < 1e-5 && late[10..].iter().all(|share| (share - 1.0).abs() < 1e-5), "{late:?}");
     assert_eq!((shares(table, 1), shares(matrix, 100)), (vec![1.0; 30], vec![1.0; 30]));
+}
+
+#[test]
+fn a_matrix_whose_gradient_has_ceased_comes_to_rest_but_in_a_run_of_an_old_version() {
+    let late_step = |holds_idle| {
+        let mut run = Run::new(&small(), Format::F32);
+        run.order.holds_idle = holds_idle;
+        let mut gradient = noise(run.model.parameters(), 1);
+        run.step(&gradient);
+        gradient[..64 * 32].fill(0.0);
+        let step = (0..50).map(|_| run.step(&gradient)).last().unwrap();
+        rms(step[0].decode().into_values()) / rms(step[2].decode().into_values())
+    };
+    assert!(late_step(true) < 0.01 && late_step(false) > 0.5, "{} and {}", late_step(true), late_step(false));
 }
 
 #[test]

@@ -4,6 +4,7 @@ A step may be of several batches. Muon adds them straight into its momentum, whi
 """
 
 import copy
+import math
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -16,6 +17,8 @@ from ..model import devices
 NEWTON_SCHULZ = 3.4445, -4.775, 2.0315
 ITERATIONS = 5
 """Those of Muon (Jordan et al., 2024)."""
+LEAST_NORM = 1e-15
+"""A matrix is divided by at least this. The squares of much smaller values are lost in `float32`."""
 
 
 class Rule:
@@ -60,21 +63,29 @@ class Rule:
 
 
 class Muon(Rule):
-    """Without Nesterov's term, which would need room for the step's own gradient."""
+    """Without Nesterov's term, which would need room for the step's own gradient.
+
+    A matrix with no gradient in a step is held. However far its momentum had faded, it would make a full step.
+    """
 
     def __init__(self, group: Mapping[str, Any], like: Tensor, shape: tuple[int, ...]) -> None:
         super().__init__(group, like)
         self._shape = tuple(group.get("matrix") or (shape[0], len(like) // shape[0]))
+        self._has_gradient = like.new_zeros(len(like) // math.prod(self._shape), dtype=torch.bool)
 
     def begin(self) -> None:
         self.mean.mul_(self.group["momentum"])
+        self._has_gradient.zero_()
 
     def add(self, gradient: Tensor, factor: float) -> None:
         self.mean.add_(gradient, alpha=factor)
+        matrices = gradient.view(len(self._has_gradient), -1)
+        self._has_gradient |= matrices.amax(1).ne(0) | matrices.amin(1).ne(0)
 
     def direction(self, weight: float, is_taken: bool) -> Tensor:
         inputs = self._shape[0 if self.group["transposed"] else 1]
-        return orthogonalised(self.mean.view(-1, *self._shape)).reshape(-1).mul_((max(self._shape) / inputs) ** 0.5)
+        sizes = self._has_gradient[:, None, None] * (max(self._shape) / inputs) ** 0.5
+        return orthogonalised(self.mean.view(-1, *self._shape)).mul_(sizes).reshape(-1)
 
 
 class Adam(Rule):
@@ -133,7 +144,7 @@ def orthogonalised(matrices: Tensor) -> Tensor:
     """A stack of matrices with all their singular values made about 1."""
     if matrices.size(1) > matrices.size(2):
         return orthogonalised(matrices.mT).mT
-    wide: Tensor = matrices / (torch.linalg.vector_norm(matrices, dim=(1, 2), keepdim=True) + 1e-30)
+    wide: Tensor = matrices / torch.linalg.vector_norm(matrices, dim=(1, 2), keepdim=True).clamp_(min=LEAST_NORM)
     if wide.is_cuda and torch.cuda.get_device_capability(wide.device) >= (8, 0):
         wide = wide.bfloat16()
     first, second, third = NEWTON_SCHULZ

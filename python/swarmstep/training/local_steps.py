@@ -1,7 +1,7 @@
 """A trainer's steps of its own, in a run that has them. crates/tensor/src/owner/local.rs has the owners' side.
 
-Each contribution is how far the trainer has moved from the epoch's state, times the weight of the batches that it
-names. A second one in an epoch goes on from the first, so their mean is a point on the trainer's path.
+A trainer's contributions to an epoch add up to how far it has moved from the epoch's state, times the weight of the
+batches that they name. So a second one is that product, less what has been sent.
 See journal/local-steps.md.
 """
 
@@ -12,6 +12,7 @@ import warnings
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -25,6 +26,8 @@ from .sums import Counted, Sum, Sums
 from .verdict import Verdict
 
 SHORT_EPOCHS_BEFORE_WARNING = 3
+MOST_UNSOUND_BATCHES = 16
+"""After so many in a row the own weights are taken to be the cause. Fewer cost only themselves."""
 
 
 class _Moments(NamedTuple):
@@ -32,6 +35,13 @@ class _Moments(NamedTuple):
 
     samples: int
     means: dict[int, tuple[Tensor, float]]
+
+
+class _Sent(NamedTuple):
+    """The sum of the epoch's contributions so far, on the host."""
+
+    weight: float
+    values: Tensor
 
 
 class LocalSteps(Sums):
@@ -53,6 +63,10 @@ class LocalSteps(Sums):
         """The samples of this epoch that the first moments have."""
         self._is_just_cut = self._has_given_up = False
         self._at_cut: _Moments | None = None
+        self._sent: _Sent | None = None
+        self.unsound_batches = 0
+        """In a row."""
+        self._is_cut_unsound = False
         self._share = 0.0
         """This peer's usual part of an epoch, once it has had one."""
         self._usual = float(run.target)
@@ -70,6 +84,9 @@ class LocalSteps(Sums):
                 return self.pace.plan(turn.due_in_s, time.monotonic())
             self.give_up("missed_epoch")
             self._weights.go_back()
+            if last is not None and not turn.follows(last):
+                # The moments are of epochs that have been undone.
+                self._rules.clear()
             own, everybodys, peers = self._node.sealed_samples(turn)
             self._keep_moments_of(own if last is not None and last.tag == turn.epoch else 0)
             self._warn_of_few_steps(turn)
@@ -89,6 +106,24 @@ class LocalSteps(Sums):
             for total in self._sums.values():
                 total.drop(reason)
             self._waiting_weight, self.pace.waiting, self._has_given_up = 0.0, 0, True
+            self._sent, self.unsound_batches, self._is_cut_unsound = None, 0, False
+
+    def go_back_if_unsound(self) -> None:
+        """Before the next turn. With unsound own weights no batch would count, and the epoch might never close."""
+        if self._is_cut_unsound or (self.unsound_batches >= MOST_UNSOUND_BATCHES and self._weights.moves):
+            with self.lock:
+                self.give_up("not_finite")
+                self._start_afresh()
+            warnings.warn(
+                "this peer's own weights may have diverged, so it goes back to the swarm's state and its steps in this "
+                "epoch are dropped. If that keeps happening, the organiser should lower the rate",
+                stacklevel=5,
+            )
+
+    def _start_afresh(self) -> None:
+        self._rules.clear()
+        self._at_cut, self._sent, self._waiting_weight = None, None, 0.0
+        self._weights.go_back()
 
     def _keep_moments_of(self, sealed: int) -> None:
         """No batch that has missed its epoch may move a later one."""
@@ -118,7 +153,7 @@ class LocalSteps(Sums):
             )
 
     def _add(self, total: Sum, batch: int, verdict: Verdict) -> None:
-        used = list(verdict.parts)
+        used, self.unsound_batches = list(verdict.parts), 0
         gradients, verdict.parts = self._split(verdict)
         with arithmetic(), total.adding(batch, verdict):
             try:
@@ -126,9 +161,7 @@ class LocalSteps(Sums):
                 self._mark(used)
             except BaseException:
                 # Some tensors may have been stepped, and others not.
-                self._rules.clear()
-                self._at_cut, self._waiting_weight = None, 0.0
-                self._weights.go_back()
+                self._start_afresh()
                 raise
 
     def _split(self, verdict: Verdict) -> tuple[dict[int, Tensor], dict[devices.Device, list[devices.Part]]]:
@@ -181,7 +214,9 @@ class LocalSteps(Sums):
 
     def _hand_over(self, total: Sum, counted: Counted) -> None:
         weight = sum(it or 0.0 for _, _, it in counted)
-        self._is_just_cut = True
+        # If this one fails, the next begins from nothing.
+        sent, self._sent, self._is_just_cut = self._sent, None, True
+        sent = sent or _Sent(0.0, torch.from_numpy(np.zeros(self._run.size, np.float32)))
 
         def download() -> None:
             for offset, position in self._positions() if weight else []:
@@ -191,10 +226,16 @@ class LocalSteps(Sums):
         def write(offset: int, values: Values) -> None:
             state = torch.empty(len(values), dtype=torch.float32, device="cpu")
             self._weights.state.read(offset, state.numpy())
-            self._node.write_sum(offset, state.sub_(torch.from_numpy(values)).mul_(weight).numpy())
+            before = sent.values[offset : offset + len(values)]
+            more = state.sub_(torch.from_numpy(values)).mul_(sent.weight + weight).sub_(before)
+            before.add_(more)
+            peak, _ = _core.survey([(offset, more.numpy())], False)
+            self._is_cut_unsound |= not (math.isfinite(peak) and peak <= self._run.gradient_limit * weight)
+            self._node.write_sum(offset, more.numpy())
 
         with arithmetic():
             self._node.deliver_sum(counted, download, total.buffer_growth(), math.sqrt(total.squared_length))
+        self._sent = sent._replace(weight=sent.weight + weight)
 
     def _positions(self) -> Iterator[devices.Part]:
         """Where each tensor has got to. The batches that wait for a step make a part of one, on a copy.

@@ -317,6 +317,8 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def _go_on(self) -> None:
         """Takes the turn after a batch."""
+        if self._steps is not None:
+            self._steps.go_back_if_unsound()
         self._take_turn(reload=self._is_known_edited)
         if self._edits_in_a_row >= MOST_EDITS_IN_A_ROW:
             self._edits_in_a_row = 0
@@ -388,6 +390,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         if reason == "scaler":
             self._has_overflowed = True
         else:
+            if self._steps is not None:
+                self._steps.unsound_batches += reason != "no_gradient"
             super()._tell_of_drop(reason)
 
     def _note_edit(self) -> None:

@@ -35,8 +35,14 @@ impl<'a> Keepers<'a> {
             Some(most) => Clip::to_norm(most, [f64::from(joint_length(lengths)).powi(2)]),
             None => Clip::NONE,
         };
-        let order =
-            StepOrder { number, clip, format: self.stand_in.codec().format(Stage::Update), seed: 0, threads: 1 };
+        let order = StepOrder {
+            number,
+            clip,
+            format: self.stand_in.codec().format(Stage::Update),
+            seed: 0,
+            threads: 1,
+            holds_idle: true,
+        };
         let mut update = Vec::new();
         for (shard, state) in &mut self.shards {
             let before = state.take().filter(|_| !resets.contains(&shard.chunks().start));

@@ -59,7 +59,8 @@ mod tests {
 
     fn state(gradient: f32) -> ShardState {
         let model = Model::for_owners([("layer.0".to_owned(), vec![8, 8])], *Model::flat(1, 0.1).schedule());
-        let order = StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1 };
+        let order =
+            StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1, holds_idle: true };
         model.step_shard(&model.shards()[0], None, vec![Chunk::from_values(vec![gradient; 64])], &order).unwrap().1
     }
 

@@ -77,7 +77,7 @@ fn work_on_shard(
         }),
         Goal::Step { state, number, clip, charter } => {
             let (format, threads) = (charter.codec.format(Stage::Update), cores::threads_here(&charter.model));
-            let order = StepOrder { number, clip, format, seed: 0, threads };
+            let order = StepOrder { number, clip, format, seed: 0, threads, holds_idle: charter.speaks_3004() };
             parts.optimize(&charter.model, shard, state, &order, shared)
         }
     };

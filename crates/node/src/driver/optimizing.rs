@@ -186,7 +186,8 @@ mod tests {
             let columns = vec![vec![Page::new(Chunk::from_values(vec![first, 2e-6, 3e-6, 4e-6]))]];
             Parts { shard: 0, columns, divisor: Samples(samples).into() }
         };
-        let order = StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1 };
+        let order =
+            StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 0, threads: 1, holds_idle: true };
         let step_after = |measured: Option<Parts>| {
             let (counters, means, shard) = (Counters::default(), Means::default(), &model.shards()[0]);
             measured.map(|parts| parts.measure(&model, shard, false, (&counters, &means)).unwrap());

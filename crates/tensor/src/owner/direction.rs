@@ -1,7 +1,7 @@
 //! Muon's and Adam's arithmetic on one piece of a shard: from a gradient to the optimizer's own step.
 
 use super::shard::{Piece, Rows, Rule};
-use super::{flushed, newton_schulz};
+use super::{StepOrder, flushed, newton_schulz};
 use crate::rule::Adam;
 use crate::{Muon, OwnersAdam, with_widest_vectors};
 
@@ -38,7 +38,7 @@ impl Averages {
 
     /// Takes in the gradient in `values`, and leaves there what is to be subtracted from the weights. `size` is the
     /// root mean square of a full step, and `count` the number of this one among those of these averages.
-    pub fn turn_into_step(&mut self, piece: &Piece, values: &mut [f32], size: f32, count: u64, threads: usize) {
+    pub fn turn_into_step(&mut self, piece: &Piece, values: &mut [f32], size: f32, count: u64, order: &StepOrder) {
         with_widest_vectors(
             #[inline(always)]
             || {
@@ -46,7 +46,7 @@ impl Averages {
                 match piece.rule {
                     Rule::Adam(adam) => self.adam(adam, values, size, count),
                     Rule::Outer(local) => local.turn_into_step(values, &mut self.means, size, &mut self.squares[0]),
-                    Rule::Muon(muon, rows) => self.muon(muon, rows, values, size, threads),
+                    Rule::Muon(muon, rows) => self.muon(muon, rows, values, size, order),
                 }
             },
         );
@@ -64,8 +64,12 @@ impl Averages {
     }
 
     #[inline(always)]
-    fn muon(&mut self, muon: Muon, rows: Rows, values: &mut [f32], size: f32, threads: usize) {
+    fn muon(&mut self, muon: Muon, rows: Rows, values: &mut [f32], size: f32, order: &StepOrder) {
         let (momentum, nesterov) = (muon.momentum as f32, muon.nesterov as f32);
+        // However far its momentum had faded, it would be scaled up to a full step.
+        if order.holds_idle && values.iter().all(|&value| value == 0.0) {
+            return self.means.iter_mut().for_each(|mean| *mean = flushed(momentum * *mean));
+        }
         for (value, mean) in values.iter_mut().zip(&mut self.means) {
             *mean = flushed(momentum * *mean + (1.0 - momentum) * *value);
             *value = nesterov * *mean + (1.0 - nesterov) * *value;
@@ -75,7 +79,7 @@ impl Averages {
         let mut padded =
             (own.len() < len).then(|| [&vec![0.0; own.start], &*values, &vec![0.0; len - own.end]].concat());
         let matrix = padded.as_deref_mut().unwrap_or(&mut *values);
-        newton_schulz::orthogonalise(matrix, rows.width, muon.iterations, threads);
+        newton_schulz::orthogonalise(matrix, rows.width, muon.iterations, order.threads);
         matrix[..own.start].fill(0.0);
         matrix[own.end..].fill(0.0);
 

@@ -54,6 +54,8 @@ pub struct StepOrder {
     pub seed: u64,
     /// How many cores may share one matrix.
     pub threads: usize,
+    /// Whether Muon takes no step for a matrix whose whole gradient is zero. That is so from protocol version 3004 on.
+    pub holds_idle: bool,
 }
 
 impl Model {
@@ -90,7 +92,7 @@ impl Model {
         }
         for (piece, averages) in shard.pieces.iter().zip(&mut averages) {
             let rate = self.highest_rate(order.number) * piece.unit * shard.warmup(piece, steps, order.number);
-            averages.turn_into_step(piece, &mut values[piece.span.clone()], rate as f32, steps, order.threads);
+            averages.turn_into_step(piece, &mut values[piece.span.clone()], rate as f32, steps, order);
         }
         let mut sent = Vec::from_iter(shard.chunks().map(|_| None));
         let chunks = shard.chunks().zip(values.chunks(self.chunk_len())).zip(&mut sent).enumerate();

@@ -1,0 +1,27 @@
+# WRONG 2154: under local steps, two contributions of one trainer made a blend of two movements
+
+**Fixed.** An independent test of local steps, by a model, found it.
+
+## How it showed
+
+A lone trainer that cut at 96 of 256 samples, and then topped up, lost about 2 of its 8 steps.
+
+## Cause
+
+Each contribution was the whole movement so far, weighed by its own batches. Their mean was a point between the two cuts.
+
+## Fix
+
+A trainer remembers the sum of what it has sent in the epoch, and sends its whole weighted movement less that. The owners' sum is then exact.
+
+## Test
+
+`a_trainers_contributions_to_one_epoch_add_up_to_its_whole_movement` in `python/tests/test_local_steps.py`. `outside/local_checks.py` holds real swarms to the same.
+
+## Cost
+
+4 bytes for each parameter on the host, from a trainer's first cut to the epoch's end.
+
+A seal may have a later contribution without an earlier one, as when that collides with another's rows or is surplus. The movement between the two cuts then counts with the weight of both.
+That error is as large as the blend's was, in the other direction, and [the promise](../../docs/promises.md#with-local-steps) states it. No contribution can be exact both with the first and without it.
+To end it, a later contribution would have to name all the batches and take the earlier one's place at the group's leader. That was not tried.
