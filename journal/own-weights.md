@@ -24,6 +24,15 @@ An edit of the model costs one batch, as without local steps. Before, it cost th
 
 4 bytes for each trained `float32` parameter on its device. A narrower model had such copies already. Each batch has two more copies of the weights and two more checksums.
 
+A transformer with AdamW and rows of 64 tokens, on one thread of a very busy machine. These are the medians of processor time for a batch, in two runs of each:
+
+| parameters | rows | with hooks (ed69aff3) | kept apart |
+| --- | --- | --- | --- |
+| 133,000 | 8 | 27.3 and 22.5 ms | 27.9 and 25.8 ms |
+| 25 million | 2 | 662 and 594 ms | 699 and 672 ms |
+
+So it is about 8 to 9% with such small batches, and the noise is as large. The cost does not grow with the batch. Nothing was timed on a card, where the state crosses the bus after each batch.
+
 ## What is left
 
 While the loss runs, the model has the own weights. Another thread that reads it then, or a signal's handler that saves it without raising, gets those. `close()` puts the state back at once, from any thread.

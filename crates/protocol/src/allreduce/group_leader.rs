@@ -375,7 +375,7 @@ impl GroupLeader {
         let wanted = ask.samples.min(cx.charter.target);
         if named < wanted && named < self.samples_in(&self.complete) && !is_recent {
             self.named_at = cx.now;
-            let inputs = self.without_surplus(self.worth_waiting_for(cx, word.patience, wanted), wanted);
+            let inputs = self.without_surplus(cx, self.worth_waiting_for(cx, word.patience, wanted), wanted);
             self.reducer.name(Some(Set { inputs: self.with_yardsticks(inputs), divisor: None }));
         }
         let set = self.reducer.set().map(Set::id);
@@ -404,7 +404,7 @@ impl GroupLeader {
     }
 
     /// These contributions, less those that are not needed. Top-ups go first, and others as their ids fall.
-    fn without_surplus(&self, mut ids: Vec<Hash>, wanted: Samples) -> Vec<Hash> {
+    fn without_surplus(&self, cx: &Context, mut ids: Vec<Hash>, wanted: Samples) -> Vec<Hash> {
         let describe = |&id: &Hash| {
             let (peer, contribution) = &self.offers[&id];
             let check_in = self.entries.get(peer).map(|entry| &entry.check_in);
@@ -416,7 +416,11 @@ impl GroupLeader {
         };
         let mut inputs: Vec<_> = ids.iter().map(describe).collect();
         inputs.sort_unstable();
-        quota::trim(&mut inputs, wanted, |&(_, _, samples, batch)| Size { samples, batch });
+        let size = |&(_, _, samples, batch): &(Option<usize>, Hash, Samples, Samples)| Size { samples, batch };
+        match cx.charter.model.local_steps() {
+            Some(_) => quota::trim_movements(&mut inputs, wanted, size, |it| (self.offers[&it.1].0, it.0)),
+            None => quota::trim(&mut inputs, wanted, size),
+        }
         ids.retain(|id| inputs.iter().any(|(_, kept, ..)| kept == id));
         ids
     }

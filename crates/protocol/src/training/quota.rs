@@ -120,6 +120,23 @@ pub(crate) fn trim<T>(inputs: &mut Vec<T>, wanted: Samples, size: impl Fn(&T) ->
     }
 }
 
+/// As [`trim`], for local steps. A contribution goes on from its trainer's earlier ones, so those stay if it does.
+/// `place` gives an input's trainer, and its place among that one's.
+pub(crate) fn trim_movements<T: Clone, Trainer: PartialEq>(
+    inputs: &mut Vec<T>,
+    wanted: Samples,
+    size: impl Fn(&T) -> Size,
+    place: impl Fn(&T) -> (Trainer, Option<usize>),
+) {
+    let mut needed = inputs.clone();
+    trim(&mut needed, wanted, size);
+    let needed = Vec::from_iter(needed.iter().map(&place));
+    inputs.retain(|input| {
+        let (trainer, at) = place(input);
+        needed.iter().any(|(theirs, later)| *theirs == trainer && *later >= at)
+    });
+}
+
 /// Tries the inputs in this `order`. Gives how far the sum is still over what is allowed, and which were left out.
 fn leave_out(sizes: &[Size], wanted: Samples, order: impl Iterator<Item = usize>) -> (Samples, Vec<usize>) {
     let mut total: Samples = sizes.iter().map(|size| size.samples).sum();
@@ -196,6 +213,17 @@ mod tests {
     #[test]
     fn a_late_input_is_kept_if_only_leaving_out_an_earlier_one_gets_near_enough() {
         assert_eq!(trimmed(vec![400, 400, 450, 200], 0), [400, 400, 200]);
+    }
+
+    #[test]
+    fn under_local_steps_a_contribution_stays_if_a_later_one_of_its_trainers_does() {
+        let mut inputs = vec![('a', 0, 200), ('b', 0, 450), ('a', 1, 600), ('b', 1, 150)];
+        let size = |it: &(char, usize, u64)| Size { samples: Samples(it.2), batch: Samples(0) };
+        let mut plain = inputs.clone();
+        trim(&mut plain, TARGET, size);
+        trim_movements(&mut inputs, TARGET, size, |it| (it.0, Some(it.1)));
+        assert_eq!(plain, [('b', 0, 450), ('a', 1, 600)]);
+        assert_eq!(inputs, [('a', 0, 200), ('b', 0, 450), ('a', 1, 600)]);
     }
 
     proptest! {
