@@ -259,6 +259,6 @@ def test_batches_that_were_drawn_ahead_and_never_used_are_drawn_again(office):
     learner = Learner(office.first(model), any_loss, range(2000), 4, experiments=False)
     batches = learner.batches(num_workers=1, prefetch_factor=2)
     next(batches)
-    ahead = list(learner._feed._draws.waiting)
+    ahead = [it for it, _ in learner._feed.waiting]
     batches.close()
     assert len(ahead) == 2 and [it.ids for it in learner.batches(2)] == ahead

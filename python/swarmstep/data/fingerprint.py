@@ -24,7 +24,7 @@ if TYPE_CHECKING:
     from torch import nn
 
     from ..training.objective import Loss
-    from ..training.probe import Collate
+    from ..training.source import Collate
 
 FORMAT = "swarmstep fingerprint 2"
 SKETCH_SUMS = 32

@@ -99,7 +99,7 @@ class Feed:
         refusals = []
         for count in candidates(self._swarm._terms):
             try:
-                return self._new_learner(self._counted(count), loss_scale=loss_scale)
+                return self._new_learner(self._counted(count), loss_scale=loss_scale, beside=self._drawer)
             except _NoSuchCount:
                 pass
             except LossError as error:

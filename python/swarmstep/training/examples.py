@@ -1,7 +1,7 @@
 """Rows to experiment on, and among them the odd ones: a wrong count may show only on a rare short row."""
 
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -9,52 +9,50 @@ import torch
 
 from .. import _core
 from .probe import Probe, chance
+from .source import Source
 
 MOST_ODD_ROWS = 6
 FEWEST_HASHED, MOST_HASHED = 16, 4096
 """Fewer values may repeat by chance. Of a longer tensor only about so many are read."""
 
 
-def fetch(data: Any, numbers: Sequence[int]) -> list[Any]:
-    """As a `DataLoader` does."""
-    several: Callable[[list[int]], list[Any]] | None = getattr(data, "__getitems__", None)
-    rows = several(list(numbers)) if several else None
-    # A data set may give a whole batch there, whose rows could not be swapped.
-    return rows if isinstance(rows, list) and len(rows) == len(numbers) else [data[at] for at in numbers]
-
-
 class Examples:
     """Of a data set, or of a stream's latest rows."""
 
-    def __init__(self, data: Any) -> None:
-        self.data = data
+    def __init__(self, source: Source) -> None:
+        self.source = source
         self.odd: list[int] = []
         """The numbers of the rows that are most unlike the others."""
 
     def pick(self, count: int) -> list[Any]:
-        return fetch(self.data, chance.choices(range(len(self.data)), k=count))
+        return self.source.fetch(chance.choices(range(len(self.source)), k=count))
 
     def pick_odd(self, most: int) -> list[Any]:
         """The first two, which are the shortest and the longest if lengths differ, and some of the others."""
         others = chance.sample(self.odd[2:], chance.randint(0, min(max(most - 2, 0), len(self.odd[2:]))))
-        return fetch(self.data, self.odd[:2] + others) if self.odd else []
+        return self.source.fetch(self.odd[:2] + others) if self.odd else []
 
     def find_odd(self, probe: Probe, most_rows: int, most_s: float) -> None:
         """Looks through so many rows, or for so long, for those with the least and the most of each measure."""
-        extremes: dict[tuple[int, int], tuple[int, int]] = {}
-        deadline = time.monotonic() + most_s
+        numbers = chance.sample(range(len(self.source)), min(most_rows, len(self.source)))
         with probe.seeded(0):
-            for number in chance.sample(range(len(self.data)), min(most_rows, len(self.data))):
-                batch = probe.collate(2 * fetch(self.data, [number]))
-                for place, measure in enumerate([*sizes(batch), *_paddings(batch)]):
-                    for sign in (1, -1):
-                        # Of equals the first stays, so a measure that never varies names only the first row.
-                        if sign * measure < extremes.setdefault((place, sign), (sign * measure, number))[0]:
-                            extremes[place, sign] = sign * measure, number
-                if time.monotonic() > deadline:
-                    break
-        varying = [it for (place, sign), it in extremes.items() if it[0] != -extremes[place, -sign][0]]
-        self.odd = list(dict.fromkeys(number for _, number in varying))[:MOST_ODD_ROWS]
+            self.odd = self.source.run(_odd_among, numbers, most_s)
+
+
+def _odd_among(source: Source, numbers: Sequence[int], most_s: float) -> list[int]:
+    extremes: dict[tuple[int, int], tuple[int, int]] = {}
+    deadline = time.monotonic() + most_s
+    for number in numbers:
+        batch = source.collate(2 * source.fetch([number]))
+        for place, measure in enumerate([*sizes(batch), *_paddings(batch)]):
+            for sign in (1, -1):
+                # Of equals the first stays, so a measure that never varies names only the first row.
+                if sign * measure < extremes.setdefault((place, sign), (sign * measure, number))[0]:
+                    extremes[place, sign] = sign * measure, number
+        if time.monotonic() > deadline:
+            break
+    varying = [it for (place, sign), it in extremes.items() if it[0] != -extremes[place, -sign][0]]
+    return list(dict.fromkeys(number for _, number in varying))[:MOST_ODD_ROWS]
 
 
 def sizes(batch: object) -> list[int]:

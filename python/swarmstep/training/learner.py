@@ -15,10 +15,12 @@ from ..errors import LossError, ModelMismatchError
 from ..peer.records import Batch
 from . import reference
 from .experiments import Experiments
-from .feeds import DataSet, Loading, Stream, check_loading, is_data_set
+from .feeds import DataSet, Loading, Stream, is_data_set
 from .feeds import Drawn as Drawn
+from .loader import check_loading
 from .objective import Loss, Objective
-from .probe import Collate, Probe
+from .probe import Probe
+from .source import Collate
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -48,6 +50,7 @@ class Learner:
 
     Making it puts the swarm's state in the model, and checks the loss. A `LossError` leaves the peer as it was, and is
     raised on all ranks alike. Without `experiments` the loss is believed, which is for the package's own.
+    With `beside`, it learns from that learner's batches, and checks the loss through its loader.
     """
 
     def __init__(
@@ -61,6 +64,7 @@ class Learner:
         rows: Sized | None = None,
         loss_scale: float = 1.0,
         experiments: bool = True,
+        beside: "Learner | None" = None,
         **loading: "Unpack[Loading]",
     ) -> None:
         self._optimizer, self._collate, self._loading = optimizer, collate or default_collate, loading
@@ -72,11 +76,13 @@ class Learner:
         self._next_trial_at = time.monotonic()
         with optimizer._guarded():
             optimizer._check_count(self.batch_size)
-            self._feed: DataSet | Stream = (
-                DataSet(optimizer, data, rows, self._collate)
-                if is_data_set(data)
-                else Stream(data, self.batch_size, self._collate, loading)
-            )
+            self._feed: DataSet | Stream
+            if beside is not None:
+                self._feed = beside._feed
+            elif is_data_set(data):
+                self._feed = DataSet(optimizer, data, rows, self._collate, loading)
+            else:
+                self._feed = Stream(data, self.batch_size, self._collate, loading, optimizer._read_ahead)
             optimizer._begin()
             self._hooks, self._terms = optimizer._local.count_hooks(), optimizer._terms
             # A loop may call `minimize` anew for each pass.
@@ -84,7 +90,8 @@ class Learner:
             if passed is not None and passed.data is data and passed.given == given:
                 self._next_trial_at, self._feed.examples.odd = passed.next_trial_at, passed.odd_rows
             elif experiments and not optimizer.ended:
-                optimizer._on_every_rank(self._check_first)
+                with self._feed.ready_for_checks():
+                    optimizer._on_every_rank(self._check_first)
                 optimizer._passed = Passed(data, given, self._next_trial_at, self._feed.examples.odd)
                 # The swarm may have moved on meanwhile.
                 optimizer.restore()
@@ -153,7 +160,7 @@ class Learner:
     def _check_first(self) -> None:
         optimizer, examples, terms = self._optimizer, self._feed.examples, self._terms
         self._refuse_other_size()
-        if terms.allows_anything or not len(examples.data):
+        if terms.allows_anything or not len(examples.source):
             return
         self._objective.epoch, fingerprint = optimizer.epoch, optimizer.run.fingerprint
         theirs = json.loads(fingerprint).get("loss") if fingerprint and isinstance(self._feed, DataSet) else None
@@ -164,7 +171,7 @@ class Learner:
         is_vouched_for = False
         if theirs is not None:
             examples.odd, moving = theirs["odd_rows"], optimizer._local.moving()
-            is_vouched_for = reference.compare(theirs, self._objective, examples.data, self._collate, moving, terms)
+            is_vouched_for = reference.compare(theirs, self._objective, examples.source, moving, terms)
         trials, leniency = (1, LENIENCY) if is_vouched_for else (FIRST_TRIALS, 1.0)
         with self._timed(trials), self._probe() as probe:
             Experiments(probe, examples, terms, leniency).run(self.batch_size, trials)
@@ -178,7 +185,7 @@ class Learner:
             return
         # An edit is found after the batch, and would be blamed on the loss here.
         if not terms.allows_anything and not optimizer._is_edited():
-            with self._timed(1), self._probe() as probe:
+            with self._timed(1), self._feed.ready_for_checks(), self._probe() as probe:
                 Experiments(probe, self._feed.examples, terms, LENIENCY).run_again(self.batch_size)
             self._hooks, self._terms = hooks, terms
 
@@ -195,7 +202,7 @@ class Learner:
         local = self._optimizer._local
         local.check()
         try:
-            with Probe(self._objective, self._collate, local.moving()) as probe:
+            with Probe(self._objective, self._feed.examples.source, local.moving()) as probe:
                 yield probe
         finally:
             local.restore_buffers()

@@ -19,12 +19,12 @@ from ..peer.member import Invitation, Member, Settings, call_without_handlers, c
 from ..peer.records import Batch, Run
 from .examples import hash_of
 from .experiments import Terms
-from .feeds import Drawn, Loading
+from .feeds import Drawn, Loading, ReadAhead
 from .learner import Learner, Passed
 from .local_steps import LocalSteps
 from .objective import Loss, Mean, checked_count
 from .pace import fitted
-from .probe import Collate
+from .source import Collate
 from .sums import Sums
 from .verdict import NO_GRADIENT, Gradient, Verdict, known, number
 
@@ -73,6 +73,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         if not isinstance(model, nn.Module):
             raise TypeError("pass the model itself, not its parameters: their groups are in the run's TOML file")
         self._itself = weakref.ref(self)
+        self._read_ahead: ReadAhead = {}
         # The wrapper would average gradients that the run must have apart.
         self._model = model.module if isinstance(model, nn.parallel.DistributedDataParallel) else model
         self._join(invitation, False, **settings)

@@ -1,11 +1,10 @@
 """Calls the loss function on chosen rows with chosen noise, and leaves no trace in the model or the generators."""
 
-import copy
 import functools
 import math
 import random
 import re
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, NamedTuple
 
@@ -13,20 +12,19 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
-from torch.utils._pytree import tree_map
 
 from ..errors import LossError, SwarmstepError
 from ..model.inventory import Slot
 from .objective import Mean, Objective, checked_count, experimenting
+from .source import Source
 
-Collate = Callable[[list[Any]], Any]
 Gradient = dict[str, Tensor]
 """By the parameters' names. To save memory, each matrix is folded into one row with fixed signs."""
 
 _RESTING_LAYERS = re.compile("drop|stochasticdepth|attention|attn|batchnorm", re.IGNORECASE)
 
 _IN_AN_EXPERIMENT = (
-    "swarmstep was checking the loss function, on rows that it read in this process and on batches of several sizes. "
+    "swarmstep was checking the loss function, on batches of several sizes. "
     "If the function needs one size, the organiser must set `batch_size`"
 )
 
@@ -53,8 +51,8 @@ class Reading(NamedTuple):
 class Probe:
     """Use it in a `with`. Batches may change the `moving` tensors, which are put back after each."""
 
-    def __init__(self, objective: Objective, collate: Collate, moving: Iterable[Slot]) -> None:
-        self.objective, self._collate = objective, collate
+    def __init__(self, objective: Objective, source: Source, moving: Iterable[Slot]) -> None:
+        self.objective, self.source, self.collate = objective, source, source.collate
         self._kept = [(slot, slot.tensor, slot.tensor.detach().clone()) for slot in moving]
         self._cards = {it.device for it in objective.parameters.values() if not it.is_cpu}
         self.rounding = 0.0
@@ -66,10 +64,6 @@ class Probe:
 
     def __exit__(self, *_: object) -> None:
         experimenting.reset(self._token)
-
-    def collate(self, rows: Sequence[Any]) -> Any:
-        """The function may write to its rows, and the loss to its batch."""
-        return self._collate([tree_map(_copied, it) for it in rows])
 
     def value(self, rows: Sequence[Any], seed: int) -> Reading:
         """With no gradient."""
@@ -207,15 +201,6 @@ def _folded(parameters: dict[str, nn.Parameter], scale: float) -> tuple[Gradient
             folded[name] = row.cpu().double() * scale
             square += float(norms.cpu().double().square().sum())
     return folded, square**0.5 * scale
-
-
-def _copied(leaf: object) -> object:
-    # A deep copy of a tensor's row would have all the tensor's memory.
-    if isinstance(leaf, Tensor):
-        return leaf.clone()
-    with suppress(TypeError):
-        return copy.deepcopy(leaf)
-    return leaf
 
 
 def _are_equal(one: Tensor | None, other: Tensor) -> bool:

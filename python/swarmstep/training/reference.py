@@ -20,11 +20,12 @@ from torch.utils.data import default_collate
 from ..errors import LossError
 from ..model.inventory import Slot, slots_of
 from . import same_noise
-from .examples import Examples, fetch
+from .examples import Examples
 from .experiments import SMALL_BATCH, Experiments, distance
 from .experiments import Terms as Terms
 from .objective import Loss, Objective, held_in_eval
-from .probe import Collate, Probe, Void, at_rest, chance, in_mode, new_seed, signs
+from .probe import Probe, Void, at_rest, chance, in_mode, new_seed, signs
+from .source import Collate, Source
 
 TRIALS = 16
 SCANNED_ROWS, SCAN_S = 1 << 16, 20.0
@@ -73,12 +74,12 @@ def describe(
     model: nn.Module, loss: Loss, data: Any, collate: Collate | None, terms: Terms, loss_scale: float
 ) -> Reference:
     """Checks the loss more strictly than volunteers will, and measures it. The model is left as it was."""
-    collate = collate or default_collate
-    slots, examples, size = _slots(model), Examples(data), terms.batch_size or 2
+    source = Source(data, collate or default_collate)
+    slots, examples, size = _slots(model), Examples(source), terms.batch_size or 2
     small = [it for it in slots if not it.tensor.requires_grad and it.tensor.numel() <= MOST_CODEBOOK_VALUES]
     moving = [it for it in slots if it.kind == "buffer" or it in small]
     objective, held = Objective(model, loss, loss_scale), held_in_eval(model)
-    with in_mode(model.modules(), True), in_mode(held, False), Probe(objective, collate, moving) as probe:
+    with in_mode(model.modules(), True), in_mode(held, False), Probe(objective, source, moving) as probe:
         examples.find_odd(probe, SCANNED_ROWS, SCAN_S)
         moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
         dropouts, kinds_held = _dropouts(model), _kinds_held(model)
@@ -89,8 +90,8 @@ def describe(
         batch[-1] = odd
     weights = [(at, *_spread_of(it.tensor)) for at, it in enumerate(slots) if it in moved or _may_move(it)]
     trained = [at for at, it in enumerate(slots) if it.tensor.requires_grad]
-    with _made_up(model, slots, weights, trained), Probe(objective, collate, moving) as probe:
-        found = _measure(probe, data, numbers, SEEDS_TO_SEE_NOISE)
+    with _made_up(model, slots, weights, trained), Probe(objective, source, moving) as probe:
+        found = _measure(probe, numbers, SEEDS_TO_SEE_NOISE)
         numbers = [it for it, figures in zip(numbers, found, strict=True) if len(figures) > 1]
         if not numbers:
             raise LossError(
@@ -99,9 +100,9 @@ def describe(
             )
         found = [it for it in found if len(it) > 1]
         if has_noise := any((it[:, :3].std(0) > LEAST_NOISE * abs(it[:, :3]).mean(0)).any() for it in found):
-            found = _measure(probe, data, numbers, ORGANISERS_SEEDS)
-        samples = _samples(probe, data, numbers) if has_noise else []
-        is_rounded = _is_rounded(probe, data, numbers)
+            found = _measure(probe, numbers, ORGANISERS_SEEDS)
+        samples = _samples(probe, numbers) if has_noise else []
+        is_rounded = _is_rounded(probe, numbers)
     return Reference(
         layout=_layout(slots),
         weights=weights,
@@ -118,9 +119,7 @@ def describe(
     )
 
 
-def compare(
-    theirs: Reference, objective: Objective, data: Any, collate: Collate, moving: Sequence[Slot], terms: Terms
-) -> bool:
+def compare(theirs: Reference, objective: Objective, source: Source, moving: Sequence[Slot], terms: Terms) -> bool:
     """Raises `LossError` if the loss is not the organiser's. False, with a warning, if it cannot be compared."""
     slots, made_up = _slots(objective.model), {at for at, _, _ in theirs["weights"]}
     if _layout(slots) != theirs["layout"]:
@@ -140,10 +139,10 @@ def compare(
     try:
         with (
             _made_up(objective.model, slots, theirs["weights"], theirs["trained"]),
-            Probe(objective, collate, moving) as probe,
+            Probe(objective, source, moving) as probe,
         ):
             tolerance = terms.loss_tolerance or 0.0
-            off = _difference_in_samples(theirs, probe, data, tolerance) or _difference(theirs, probe, data, tolerance)
+            off = _difference_in_samples(theirs, probe, tolerance) or _difference(theirs, probe, tolerance)
     finally:
         objective.epoch = epoch
     if not off:
@@ -162,15 +161,15 @@ def _cannot_compare(cause: str) -> bool:
     return False
 
 
-def _samples(probe: Probe, data: Any, batches: Sequence[Sequence[int]]) -> list[same_noise.Sample | None]:
-    return [same_noise.sample(probe, data, numbers, seed) for seed, numbers in enumerate([*batches, *batches])]
+def _samples(probe: Probe, batches: Sequence[Sequence[int]]) -> list[same_noise.Sample | None]:
+    return [same_noise.sample(probe, numbers, seed) for seed, numbers in enumerate([*batches, *batches])]
 
 
-def _difference_in_samples(theirs: Reference, probe: Probe, data: Any, least_tolerance: float) -> str | None:
+def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: float) -> str | None:
     """Most must agree. In a narrow type a draw may fall on the other side of a threshold."""
     if not any(theirs["samples"]):
         return None
-    both = zip(_samples(probe, data, theirs["batches"]), theirs["samples"], strict=True)
+    both = zip(_samples(probe, theirs["batches"]), theirs["samples"], strict=True)
     pairs = np.array([(ours[1:], due[1:]) for ours, due in both if ours and due and ours[0] == due[0]])
     for at in range(2) if len(pairs) >= FEWEST_SAMPLES else ():
         gaps = [_gap(*it) for it in pairs[:, :, at]]
@@ -180,12 +179,12 @@ def _difference_in_samples(theirs: Reference, probe: Probe, data: Any, least_tol
     return None
 
 
-def _difference(theirs: Reference, probe: Probe, data: Any, least_tolerance: float) -> str | None:
-    is_rounded = theirs["is_rounded"] or theirs["variances"] or _is_rounded(probe, data, theirs["batches"])
+def _difference(theirs: Reference, probe: Probe, least_tolerance: float) -> str | None:
+    is_rounded = theirs["is_rounded"] or theirs["variances"] or _is_rounded(probe, theirs["batches"])
     tolerances = np.maximum(_ROUNDED if is_rounded else _EXACT, least_tolerance)
     # Noise may be so rare that the organiser has met none.
     for _ in range(1 if theirs["variances"] else 3):
-        found = _measure(probe, data, theirs["batches"], VOLUNTEERS_SEEDS if theirs["variances"] else 1)
+        found = _measure(probe, theirs["batches"], VOLUNTEERS_SEEDS if theirs["variances"] else 1)
         # A volunteer may leave out batches of its own.
         if not (kept := [at for at, it in enumerate(found) if len(it)]):
             off = "no batch has a finite loss and gradient"
@@ -207,13 +206,13 @@ def _difference(theirs: Reference, probe: Probe, data: Any, least_tolerance: flo
     return off
 
 
-def _measure(probe: Probe, data: Any, batches: Sequence[Sequence[int]], seeds: int) -> list[Array]:
+def _measure(probe: Probe, batches: Sequence[Sequence[int]], seeds: int) -> list[Array]:
     """For each batch, a row of figures for each seed with which it is not void."""
     found: list[list[list[float]]] = [[] for _ in batches]
     for numbers, figures in [*zip(batches, found, strict=True)] * seeds:
         with suppress(Void):
             # The rows are read anew, since the data set may be where the noise is.
-            reading = probe.gradient(fetch(data, numbers), new_seed())
+            reading = probe.gradient(probe.source.fetch(numbers), new_seed())
             parameters = [(name, it) for name, it in probe.objective.parameters.items() if it.requires_grad]
             rows = [
                 reading.gradient.get(name, torch.zeros(it[:1].numel() if it.dim() > 1 else it.numel()))
@@ -223,10 +222,10 @@ def _measure(probe: Probe, data: Any, batches: Sequence[Sequence[int]], seeds: i
     return [np.array(it) for it in found]
 
 
-def _is_rounded(probe: Probe, data: Any, batches: Sequence[Sequence[int]]) -> bool:
+def _is_rounded(probe: Probe, batches: Sequence[Sequence[int]]) -> bool:
     for numbers in batches:
         with suppress(Void):
-            rows, seed = fetch(data, numbers), new_seed()
+            rows, seed = probe.source.fetch(numbers), new_seed()
             return distance(*(probe.gradient(rows, seed, it).gradient for it in (1.0, 0.99))) > LEAST_NOISE
     return True
 

@@ -12,7 +12,6 @@ from torch import Tensor
 from torch.overrides import TorchFunctionMode
 from torch.utils._pytree import tree_map_only
 
-from .examples import fetch
 from .probe import Probe, Void
 
 _MAKERS = {"rand", "randn", "randint", "randperm", "rand_like", "randn_like", "randint_like"}
@@ -22,12 +21,12 @@ Sample = tuple[str, float, float]
 """A hash of the draws and the generators, which shows whether two machines drew alike; the count; the mean loss."""
 
 
-def sample(probe: Probe, data: Any, numbers: Sequence[int], seed: int) -> Sample | None:
+def sample(probe: Probe, numbers: Sequence[int], seed: int) -> Sample | None:
     """`None` if the batch is void, or has noise that another machine could not repeat."""
     with suppress(Void), probe.batch(seed):
         before = probe.cards_generators()
         with _OnHost(probe) as mode:
-            mean = probe.objective.forward(probe.collate(fetch(data, numbers)))
+            mean = probe.objective.forward(probe.collate(probe.source.fetch(numbers)))
         reading = probe.read(mean)
         if mode.has_own_generator or probe.cards_generators() != before:
             return None
