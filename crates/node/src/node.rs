@@ -173,6 +173,11 @@ impl Handle {
         self.admission.evaluations.report(Evaluation { rank: seal.rank(), loss });
     }
 
+    /// Where the trainer offers a reference for the run.
+    pub fn reference_offers(&self) -> &crate::ReferenceOffers {
+        &self.board.offers
+    }
+
     /// The digests by which trainers compare their data sets.
     pub fn row_digests(&self) -> &RowDigests {
         &self.admission.row_digests

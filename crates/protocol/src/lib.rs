@@ -67,15 +67,15 @@ pub use crate::types::receipt::{ReceiptError, Voucher};
 pub use crate::types::rendezvous;
 pub use crate::types::roster::{Member, PeerInfo, Roster, Started, Stranger};
 pub use crate::types::seal::{
-    Ancestry, Ballot, Body, Course, Eras, Leases, Onset, PackedProposal, PackedSeal, Proposal, Seal, SealError,
-    UncheckedProposal, UncheckedSeal, Update,
+    Ancestry, Ballot, Body, Course, Eras, Leases, Offers, Onset, PackedProposal, PackedSeal, Proposal, Reference,
+    ReferenceText, Seal, SealError, UncheckedProposal, UncheckedSeal, Update,
 };
 pub use crate::types::time::Time;
 pub use crate::types::unproved::{KnownFloor, Unproved};
 pub use crate::types::weight::{Amount, BadWeight, Weight};
 pub use crate::wire::action::{AccumulatorId, Action, JobId, ShardParts, Work};
 pub use crate::wire::assurance::Assurance;
-pub use crate::wire::event::{Event, Space};
+pub use crate::wire::event::{Event, Space, TrainersOffer};
 pub use crate::wire::message::{DecodeError, Lane, MAX_MESSAGE_BYTES, Message, Traffic};
 pub use crate::wire::note::{Activity, Milestone, Note, Refusal, Stage, Wait};
 pub use crate::wire::reason::{Demotion, Failing, Hold, RestartReason, SendClass};

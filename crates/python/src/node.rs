@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use swarmstep::{Given, LEAVING_LIMIT};
 use swarmstep_node::status::{DropReason, Phase};
 use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
-use swarmstep_protocol::{Computed, Finish, Halt, Rows, Seal, Unsound, Update, Weight};
+use swarmstep_protocol::{Computed, Finish, Halt, Reference, ReferenceText, Rows, Seal, Unsound, Update, Weight};
 use swarmstep_tensor::Hash;
 use swarmstep_watch::AboveBar;
 
@@ -24,7 +24,7 @@ use crate::life::Life;
 use crate::loan::Share;
 use crate::sums::{Outcome, Serial};
 use crate::survey::{self, Parts, Survey};
-use crate::turn::{Plane, Turn};
+use crate::turn::{self, Plane, Turn};
 use crate::{describe, jobs, loan, patience};
 
 const CLOSED_UNCONFIRMED: &str = "the run has been closed, and no quorum has confirmed this peer's parameters as its \
@@ -386,6 +386,27 @@ impl PyNode {
     fn rows_of(&self, ids: Vec<u64>) -> PyResult<Vec<u64>> {
         self.with_rows(|rows| ids.iter().map(|&id| rows.row(id)).collect::<Option<_>>())?
             .ok_or_else(|| PyValueError::new_err("a sample was not drawn from the data set, so it has no row"))
+    }
+
+    /// Offers these parts as the run's reference, in place of any earlier offer. One that is too long is left out.
+    /// Gives what the trainer must keep to, unless the round's proposer has not answered in time.
+    fn offer_reference(
+        &self,
+        py: Python<'_>,
+        edition: usize,
+        parts: turn::Parts,
+        patience_s: f32,
+    ) -> PyResult<Option<turn::Parts>> {
+        let fits = |text: &Vec<u8>| (1..=Reference::MAX_PART_BYTES).contains(&text.len());
+        let reference = Reference(parts.map(|text| Some(ReferenceText(text.filter(fits)?.into()))));
+        let (offers, offered_at) = (self.life()?.handle.reference_offers(), Instant::now());
+        offers.offer(edition, reference);
+        patience::until(py, || {
+            std::thread::sleep(Duration::from_millis(1));
+            let choice = offers.choice().map(|it| turn::parts_of(&it));
+            (choice.is_some() || offered_at.elapsed().as_secs_f32() >= patience_s || self.running().is_err())
+                .then_some(choice)
+        })
     }
 
     /// Shows a digest of this peer's rows to the other peers from now on, or none.

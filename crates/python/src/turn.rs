@@ -6,10 +6,17 @@ use std::time::Duration;
 use numpy::PyReadwriteArray1;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use swarmstep_protocol::{Charter, Epoch, Seal};
+use swarmstep_protocol::{Charter, Epoch, Reference, Seal};
 use swarmstep_tensor::{Chunk, Hash, Model};
 
 use crate::threads;
+
+/// A reference as Python has it.
+pub type Parts = [Option<Vec<u8>>; Reference::PARTS];
+
+pub fn parts_of(reference: &Reference) -> Parts {
+    reference.0.each_ref().map(|text| Some(text.as_ref()?.0.to_vec()))
+}
 
 /// A request for one batch.
 #[pyclass(module = "swarmstep._core")]
@@ -47,6 +54,9 @@ pub struct Turn {
     /// Whether the run is over, so that this only brings its last state.
     #[pyo3(get)]
     is_last: bool,
+    /// A number that changes when the run's reference begins anew. `None` if the run's version has no reference.
+    #[pyo3(get)]
+    pub edition: Option<usize>,
     /// The digest of the text that has replaced part of the run's job.
     pub job: Option<Hash>,
     /// The seal of the state.
@@ -60,7 +70,8 @@ impl Turn {
     }
 
     pub fn new(charter: &Arc<Charter>, tag: Epoch, seal: &Seal, state: &[Chunk], due_in: Option<Duration>) -> Self {
-        let Charter { model, target, clauses, .. } = &*seal.next_charter(charter);
+        let next = seal.next_charter(charter);
+        let Charter { model, target, clauses, .. } = &*next;
         let fixed_chunks = model.fixed_values().div_ceil(model.chunk_len() as u64) as usize;
         let number = seal.closed + tag.0.saturating_sub(seal.epoch.0);
         Self {
@@ -75,6 +86,7 @@ impl Turn {
             batch_size: clauses.batch_size,
             loss_tolerance: clauses.loss_tolerance,
             is_last: false,
+            edition: next.speaks_3004().then(|| seal.edition()),
             job: seal.course().settings(charter, seal.closed + 1).job,
             seal: seal.clone(),
             planes: (Plane::parameters(model, state), Plane(state[state.len() - fixed_chunks..].to_vec())),
@@ -84,6 +96,12 @@ impl Turn {
 
 #[pymethods]
 impl Turn {
+    /// The parts of the run's reference that are sealed.
+    #[getter]
+    fn reference(&self) -> Parts {
+        parts_of(&self.seal.eras.reference)
+    }
+
     /// The parameters and the fixed tensors. They are given away, so that the node can free a state once it is read.
     fn take_planes(&mut self) -> (Plane, Plane) {
         std::mem::take(&mut self.planes)

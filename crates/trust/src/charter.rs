@@ -12,8 +12,8 @@ use crate::key::{OrganiserKey, Secret, signed};
 /// An encoded charter begins with a line that gives the format of all its run's files. Raise the number when seals,
 /// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
 const ANY_FORMAT: &str = "swarmstep format ";
-/// The formats that this release reads. 4 added overruled anchors, 5 warrants and lists of clauses, and 6 to 8 what versions 3001 to 3003 store.
-const FORMATS: RangeInclusive<u32> = 3..=8;
+/// The formats that this release reads. 4 added overruled anchors, 5 warrants and lists of clauses, and 6 to 9 what versions 3001 to 3004 store.
+const FORMATS: RangeInclusive<u32> = 3..=9;
 
 fn format_line(format: u32) -> Vec<u8> {
     format!("{ANY_FORMAT}{format}\n").into_bytes()

@@ -1,13 +1,17 @@
-"""Chooses how a peer's rows are checked, by what its run's charter has."""
+"""Chooses how a peer's rows are checked, by what its run's charter and its seals have."""
 
 import json
+import warnings
 import weakref
 from collections.abc import Sized
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Protocol
 
 from .. import _core
-from . import old_fingerprint
+from ..errors import DataSetError
+from ..peer.reference import Part, RunsReference
+from . import fingerprint, old_fingerprint
 from .drawn import FingerprintCheck
 from .own_class import LoaderWatch
 from .plain import Indices, is_only_a_length
@@ -25,19 +29,67 @@ class RowCheck(Protocol):
         """What can check a DataLoader's own batches, once the data has passed."""
 
 
-_checks: "weakref.WeakKeyDictionary[_core.Node, RowCheck]" = weakref.WeakKeyDictionary()
+_checks: "weakref.WeakKeyDictionary[RunsReference, RowCheck]" = weakref.WeakKeyDictionary()
 
 
-def of(node: _core.Node, fingerprint: str | None) -> RowCheck:
-    """The peer's one check, which all its loops share."""
-    if node not in _checks:
-        if fingerprint is None:
-            _checks[node] = TrainersCheck(weakref.proxy(node))
-        elif (noted := json.loads(fingerprint))["format"] == old_fingerprint.FORMAT:
-            _checks[node] = _OldFingerprintCheck(noted)
+def of(node: _core.Node | None, text: str | None, reference: RunsReference) -> RowCheck:
+    """The one check that all of a process's loops share. `text` is the fingerprint. Only rank 0 has a `node`."""
+    if reference not in _checks:
+        folder = None if node is None else Path(node.folder)
+        if text is None:
+            trainers = None if node is None else TrainersCheck(weakref.proxy(node))
+            _checks[reference] = _ReferenceCheck(weakref.proxy(reference), folder, trainers)
+        elif (noted := json.loads(text))["format"] == old_fingerprint.FORMAT:
+            _checks[reference] = _OldFingerprintCheck(noted)
         else:
-            _checks[node] = FingerprintCheck(fingerprint, Path(node.folder))
-    return _checks[node]
+            _checks[reference] = FingerprintCheck(text, folder)
+    return _checks[reference]
+
+
+class _ReferenceCheck:
+    """Goes by the first trainer's fingerprint. In a run whose version has no reference, trainers compare digests."""
+
+    def __init__(self, reference: RunsReference, folder: Path | None, trainers: TrainersCheck | None) -> None:
+        self._reference, self._folder, self._trainers = reference, folder, trainers
+        self._settled: tuple[Sized, object] | None = None
+        self._text: str | None = None
+        self._check: FingerprintCheck | None = None
+
+    def _in_use(self) -> list[RowCheck]:
+        return [it for it in (self._trainers if self._reference.edition is None else None, self._check) if it]
+
+    def prepare(self, data: Sized) -> None:
+        self._settled = None
+        for it in self._in_use():
+            it.prepare(data)
+
+    def check(self, data: Sized, rows: Indices) -> None:
+        if self._settled is None or self._settled[0] is not data or self._settled[1] != self._standing():
+            if (text := self._reference.settle(Part.ROWS, lambda: _fingerprint_of(data))) != self._text:
+                self._text, self._check = text, None if text is None else FingerprintCheck(text, self._folder)
+            self._settled = data, self._standing()
+        for it in self._in_use():
+            try:
+                it.check(data, rows)
+            except DataSetError as error:
+                if it is not self._check:
+                    raise
+                whose = "rank 0's" if self._reference.edition is None else "those of its first trainer"
+                raise DataSetError(f"{error}. The run has no fingerprint, so its rows are {whose}") from None
+
+    def _standing(self) -> object:
+        return self._reference.edition, self._reference.parts()[Part.ROWS]
+
+    def watch(self) -> LoaderWatch | None:
+        return None if self._check is None else self._check.watch()
+
+
+def _fingerprint_of(data: Sized) -> str | None:
+    """`None` for rows that cannot be compared."""
+    with warnings.catch_warnings(), suppress(DataSetError):
+        warnings.simplefilter("ignore")
+        return fingerprint.serialise(fingerprint.describe(data))
+    return None
 
 
 class _OldFingerprintCheck:

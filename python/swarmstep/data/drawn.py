@@ -20,12 +20,15 @@ from .summary import Hashes
 
 
 class FingerprintCheck:
-    def __init__(self, text: str, folder: Path) -> None:
+    def __init__(self, text: str, folder: Path | None) -> None:
+        """With no folder, the hashes are kept in memory."""
         self._noted = fingerprint.parse(text)
-        self._path = folder / f"rows-{hashlib.sha256(text.encode()).hexdigest()[:16]}.hashes"
+        self._path = (
+            None if folder is None else folder / f"rows-{hashlib.sha256(text.encode()).hexdigest()[:16]}.hashes"
+        )
         self._hashes: Hashes | None = None
         with suppress(OSError, ValueError):
-            self._hashes = self._map(self._path)
+            self._hashes = None if self._path is None else self._map(self._path)
         self._data: Sized | None = None
         self._source: Sized | None = None
         """The plain data that stands for `_data`, if any does."""
@@ -101,6 +104,8 @@ class FingerprintCheck:
 
     def _compare(self, data: Sized) -> Verdict:
         """Reads all of `data`. If it passes, its hashes are those to check rows against."""
+        if self._path is None:
+            return self._compare_in_memory(data)
         draft = self._path.with_suffix(".draft")
         try:
             with open(draft, "wb") as file:
@@ -115,13 +120,17 @@ class FingerprintCheck:
                     self._hashes = self._map(self._path)
         except OSError:
             # The disk is full or cannot be written. Memory will do.
-            memory = io.BytesIO()
-            verdict = fingerprint.compare(self._noted, data, lambda hashes: memory.write(hashes.data))
-            if verdict.is_compared and not verdict.refusal:
-                self._hashes = np.frombuffer(memory.getbuffer(), np.uint64)
+            verdict = self._compare_in_memory(data)
         finally:
             with suppress(OSError):
                 draft.unlink()
+        return verdict
+
+    def _compare_in_memory(self, data: Sized) -> Verdict:
+        memory = io.BytesIO()
+        verdict = fingerprint.compare(self._noted, data, lambda hashes: memory.write(hashes.data))
+        if verdict.is_compared and not verdict.refusal:
+            self._hashes = np.frombuffer(memory.getbuffer(), np.uint64)
         return verdict
 
     def _map(self, path: Path) -> Hashes:

@@ -65,15 +65,7 @@ def save_fingerprint(
         raise DataSetError(f"the data set has {len(examples)} rows, and `rows` has {len(data)}")
     if os.path.lexists(path) and not _is_fingerprint(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and is no fingerprint: remove it first")
-    if is_only_a_length(data) or not len(data):
-        raise _too_alike()
-    try:
-        try:
-            noted = _describe(data, Reader())
-        except summary.TooManyPartsError:
-            noted = _describe(data, Reader(splits_rows=False))
-    except NotPlainError as error:
-        raise DataSetError(f"{error}: give this function and minimize(), as `rows`, {ADVICE}") from None
+    noted = describe(data)
     if model is not None and loss is not None:
         # It needs PyTorch, and the rest of this file does not.
         from ..training import reference
@@ -81,10 +73,23 @@ def save_fingerprint(
         terms = reference.Terms(batch_size, loss_tolerance)
         noted["loss"] = reference.describe(model, loss, examples, collate, terms, loss_scale)
     with open(path, "w", encoding="utf-8") as file:
-        file.write(_serialise(noted))
+        file.write(serialise(noted))
 
 
-def _serialise(noted: dict[str, Any]) -> str:
+def describe(data: Sized) -> dict[str, Any]:
+    """Reads all rows. Raises `DataSetError` if they cannot be compared."""
+    if is_only_a_length(data) or not len(data):
+        raise _too_alike()
+    try:
+        try:
+            return _describe(data, Reader())
+        except summary.TooManyPartsError:
+            return _describe(data, Reader(splits_rows=False))
+    except NotPlainError as error:
+        raise DataSetError(f"{error}: give this function and minimize(), as `rows`, {ADVICE}") from None
+
+
+def serialise(noted: dict[str, Any]) -> str:
     """As in the first format, `parts` has each part's sketch in base64. That is empty unless the part has floats."""
     sums = {name: it.get("sketch", {}).pop("sums", []) for name, it in noted["parts"].items()}
     sketches = {name: base64.b64encode(np.array(it, "<u8").tobytes()).decode() for name, it in sums.items()}
@@ -131,7 +136,7 @@ def _describe(data: Sized, reader: Reader) -> dict[str, Any]:
     if reader.splits_rows and min(reader.rows_with.values(), default=len(data)) < summary.fewest_changes(len(data)):
         raise summary.TooManyPartsError
     for message in _unread(reader):
-        warnings.warn(message, stacklevel=3)
+        warnings.warn(message, stacklevel=4)
     if not whole.is_varied:
         raise _too_alike()
     described = {}

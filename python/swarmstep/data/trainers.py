@@ -1,4 +1,4 @@
-"""In a run without a fingerprint, trainers compare a digest of their rows with each other's.
+"""In a run from before version 3004 that has no fingerprint, trainers compare digests of their rows.
 
 Nobody waits for more than a moment, and a digest that cannot be compared brings a warning. A volunteer is refused if
 others agree with each other and outnumber its side. The organiser breaks a tie. So one volunteer with other rows gets
@@ -179,7 +179,8 @@ class TrainersCheck:
             self._has_warned = True
             warnings.warn(
                 f"the rows of {', '.join(differing[:3])} differ from yours, and the run has no fingerprint to say "
-                "whose are right: every peer needs the organiser's data in the same order, or rows may count twice",
+                "whose are right: every peer needs the organiser's data in the same order, or rows may count twice. "
+                "After `swarmstep amend --upgrade` the first trainer's rows are the run's",
                 stacklevel=5,
             )
         elif unsure and not differing and not self._has_doubted:

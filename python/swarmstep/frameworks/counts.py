@@ -30,9 +30,18 @@ def divisor(place: int, loss: torch.Tensor, _batch: object, _rows: int) -> torch
 
 
 def has_factor(loss: torch.Tensor, factor: int) -> bool:
-    """Whether the loss has been multiplied by this constant."""
-    products = (it for it in _last_operations(loss) if it.name() in ("MulBackward0", "MulBackward1"))
-    return any(it._saved_other is not None and it._saved_other == factor for it in products)
+    """Whether the whole loss has been multiplied by this constant. One term's is only its coefficient."""
+    node: Any = loss.grad_fn
+    while node is not None and math.prod(node._input_metadata[0].shape) == 1:
+        if (
+            node.name() in ("MulBackward0", "MulBackward1")
+            and node._saved_other is not None
+            and node._saved_other == factor
+        ):
+            return True
+        earlier = [it for it, _ in node.next_functions if it is not None]
+        node = earlier[0] if len(earlier) == 1 else None
+    return False
 
 
 def _last_operations(loss: torch.Tensor) -> Iterator[Any]:
@@ -71,6 +80,8 @@ def _labels(batch: object) -> torch.Tensor | None:
 
 def candidates(terms: Terms) -> list[Count]:
     """In the order in which they are tried. Rows come last, since they may pass where only rare rows are short."""
-    # Under these terms any count passes, and a divisor may be a constant.
-    divisors = [] if terms.batch_size or terms.allows_anything else [partial(divisor, 0), partial(divisor, 1)]
-    return [cross_entropys_labels, *divisors, labels_but_the_first, all_labels, all_rows]
+    divisors: list[Count] = [partial(divisor, 0), partial(divisor, 1)]
+    others: list[Count] = [labels_but_the_first, all_labels, all_rows]
+    # A divisor may be no count at all, and any will pass where rows affect each other.
+    is_loose = terms.batch_size or terms.allows_anything
+    return [cross_entropys_labels, *(others + divisors if is_loose else divisors + others)]

@@ -10,6 +10,7 @@ from torch.utils.data import DataLoader
 
 from ..errors import DataSetError, LossError
 from ..training.learner import Drawn, Learner
+from ..training.objective import Guessed
 from .counts import Count, candidates
 from .joining import FrameworkOptimizer
 from .loaders import PassSize
@@ -88,7 +89,8 @@ class Feed:
         """Hands in the batch. `is_scaled` says that the framework would have scaled the loss for float16."""
         self._step = step
         if self._learner is None and not self._swarm.ended:
-            self._learner = self._find_count(_FIRST_LOSS_SCALE if is_scaled else 1.0)
+            with self._swarm._reference.withdrawn_if_refused():
+                self._learner = self._find_count(_FIRST_LOSS_SCALE if is_scaled else 1.0)
         self._swarm.last_rate = self._swarm.param_groups[0]["lr"]
         if self._learner is None:
             return None
@@ -117,7 +119,7 @@ class Feed:
                 return mean  # type: ignore[no-any-return]
             if (found := count(mean, batch, collated.rows)) is None:
                 raise _NoSuchCount("a batch does not show its count: `return loss, N` where you make the loss")
-            return mean, found
+            return Guessed(mean, found)
 
         return loss
 

@@ -52,6 +52,10 @@ class FrameworkOptimizer(Optimizer):
                 "swarm's state: save it, and then call swarm.restore()"
             )
 
+    def restore(self) -> None:
+        super().restore()
+        self._has_checkpoint = False
+
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         super()._load(parameters, fixed)
         self._has_checkpoint = False

@@ -129,6 +129,9 @@ class _Peer(lightning.Callback):
     def on_train_start(self, trainer: Any, *_: Any, **__: Any) -> None:
         self._stop_if_done(trainer)
 
+    # The run may end between batches, and then a pass has none.
+    on_train_epoch_start = on_train_epoch_end = on_train_start
+
     def on_train_batch_start(self, trainer: Any, *_: Any, **__: Any) -> None:
         """A callback may have had the module's optimizer made again."""
         if trainer.optimizers != [self._joiner.optimizer]:

@@ -22,6 +22,7 @@ from .. import _core
 from ..errors import DataSetError
 from . import forks, signals
 from .records import Batch, Contribution, Run, Seal, Span, Tensor, Values
+from .reference import RunsReference
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -107,6 +108,7 @@ class Member:
         self._turn: _core.Turn | None = None
         self._loaded_state: str | None = None
         self._unsound_batches = 0
+        self._reference = self._new_reference()
         try:
             self._check(self.run)
             self._take_turn()
@@ -121,6 +123,9 @@ class Member:
         signals.leave_on_signals(self._node)
         forks.guard(self._node)
         return _run(self._node.run())
+
+    def _new_reference(self) -> RunsReference:
+        return RunsReference(self._node)
 
     def _check(self, run: Run) -> None:
         """Raises if the user's model cannot take part. Called before anything is waited for."""
@@ -141,6 +146,7 @@ class Member:
             self._prepare_load()
             call_without_handlers(functools.partial(self._adopt, turn, planes, MOST_LOAD_TRIES))
         self._turn, self._last_turn = None if turn.is_last else turn, turn
+        self._reference.follow(turn)
         self._weight_per_sample = weight_per_sample or self._weight_per_sample
 
     def _await_turn(self, meanwhile: Callable[[], None] | None = None) -> tuple[_core.Turn, float | None]:

@@ -55,14 +55,15 @@ class Peer(Member):
         """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.
 
         `rows` is the size of the data set, which is then checked against the run's. `data` is the data set itself:
-        its size is checked, and its rows are, against the run's fingerprint or else against the other trainers'.
+        its size is checked, and its rows are, against the run's fingerprint or else against the first trainer's.
         """
         self._node.use_rows(rows)
         if data is not None:
             self._node.use_rows(len(data))
         batch = self._draw(count)
         if data is not None:
-            checks.of(self._node, self.run.fingerprint).check(data, np.array(batch.rows))
+            with self._reference.withdrawn_if_refused():
+                checks.of(self._node, self.run.fingerprint, self._reference).check(data, np.array(batch.rows))
         self._has_drawn = True
         return batch
 
@@ -102,6 +103,8 @@ class Peer(Member):
             raise RunEndedError
         if (ids := self._end_turn(batches)) is None:
             return
+        if ids:
+            self._reference.note_batch()
         if weight is None and ids:
             weight = self._estimate_weight(count_samples(batches))
         if reason := self._node.hand_in(parts, ids, loss, weight):

@@ -14,13 +14,14 @@ import torch.distributed as dist
 from torch import nn
 
 from .. import _core
-from ..data.checks import RowCheck
+from ..data import checks
 from ..errors import StoppedError, SwarmstepError
 from ..model import devices
 from ..model.own_weights import arithmetic
 from ..peer import signals
 from ..peer.member import Invitation, Settings, count_samples
 from ..peer.records import Batch, Run, Tensor, Values
+from ..peer.reference import Parts, RunsReference
 from .meetings import Meetings, Purpose
 from .optimizer import Optimizer
 from .verdict import NO_GRADIENT, Gradient, Outcome, Verdict
@@ -46,6 +47,9 @@ class _Turn(NamedTuple):
     clip_norm: float | None
     batch_size: int | None
     loss_tolerance: float | None
+    edition: int | None
+    reference: Parts
+    """With rank 0's own where none is sealed."""
 
 
 class _Offer(NamedTuple):
@@ -96,7 +100,7 @@ class _Plane(NamedTuple):
 
 
 class _NoNode:
-    """Stands for the node, and for the check of its rows, on the other ranks."""
+    """Stands for the node on the other ranks."""
 
     _is_open = True
 
@@ -109,7 +113,7 @@ class _NoNode:
     def _ignore(self, *_: object) -> None:
         pass
 
-    count_dropped = give_back = use_rows = prepare = check = watch = _ignore
+    count_dropped = give_back = use_rows = _ignore
 
     def wait_for_cut(self) -> NoReturn:
         raise StoppedError("only rank 0 has sums")
@@ -197,9 +201,12 @@ class DistributedOptimizer(Optimizer):
         self._meetings.meet(Purpose.JOINED, own, runs.extend)
         return cast(Run, runs[0])
 
-    def _use_rows(self, data: Sized) -> RowCheck:
+    def _new_reference(self) -> RunsReference:
+        return RunsReference(self._node if self._is_peer else None, has_ranks=dist.get_world_size() > 1)
+
+    def _use_rows(self, data: Sized) -> checks.RowCheck:
         self._ask_peer(Purpose.ROWS, len(data), lambda lengths: list(map(self._node.use_rows, lengths)))
-        return super()._use_rows(data) if self._is_peer else cast(RowCheck, self._node)
+        return super()._use_rows(data) if self._is_peer else checks.of(None, self.run.fingerprint, self._reference)
 
     def _draw(self, count: int) -> Batch:
         draw = super()._draw
@@ -233,6 +240,7 @@ class DistributedOptimizer(Optimizer):
             turn, weight = super()._await_turn(self._meetings.heed_call_off)
             self._next_turn = turn
             facts = _Turn(*(getattr(turn, name) for name in _Turn._fields))
+            facts = facts._replace(reference=self._reference.parts(turn))
             offer = _Offer(facts, weight, self._node.saved_before(turn), super()._step_rows())
         # The own weights of another epoch are about to be given up.
         is_ahead = offer is None or (offer.turn.tag, offer.turn.state) == (self._last_tag, self._loaded_state)

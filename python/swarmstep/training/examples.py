@@ -60,6 +60,12 @@ def sizes(batch: object) -> list[int]:
     return [size for it in _arrays(batch) for size in it.shape]
 
 
+def sum_of(batch: object) -> float:
+    """Of the sizes of its tensors' finite floats."""
+    floats = [it.detach().to_dense() for it in map(torch.as_tensor, _arrays(batch)) if it.is_floating_point()]
+    return sum(float(it.cpu().double().nan_to_num(0.0, 0.0, 0.0).abs().sum()) for it in floats)
+
+
 def hash_of(batch: object) -> int | None:
     """Of its tensors on the host, if they have enough values to tell it from another batch."""
     flats = [it.detach().reshape(-1) for it in map(torch.as_tensor, _arrays(batch)) if it.is_cpu and not it.is_sparse]

@@ -4,9 +4,9 @@ They look only at what the loss function returns, and at the gradients.
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import partial, reduce
 from itertools import pairwise
 from typing import Any, NamedTuple
 
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from ..errors import LossError
 from .examples import Examples, sizes
-from .probe import Gradient, Probe, Void, at_rest, eager, new_seed
+from .probe import Gradient, Probe, Reading, TooLarge, Void, eager, new_seed, without_dropout
 
 TOLERANCE = 0.005
 """The share by which a gradient may depend on how rows fall into batches, unless the run has a `loss_tolerance`."""
@@ -33,17 +33,23 @@ SMALL_BATCH = 8
 LEAST_DRIFT = 1e-5
 CALLS_TO_CONFIRM_DRIFT = 32
 RETRIALS = 3
+SWAP_SEEDS = 12
+"""Noise that follows the rows' lengths is averaged out of a swap over a few times so many."""
 
 _ADVICE = (
     "return the mean loss and what it is the mean of, as in `return loss, mask.sum()`. If rows are meant to affect "
     "each other, or terms have different counts, the organiser must set `batch_size` or raise `loss_tolerance`"
+)
+_PADDING = (
+    "Padding must change neither. With padding on the left, a short row's first token is predicted from it: pad on "
+    "the right, or ignore that label. Otherwise"
 )
 _KEEP_NOTHING = (
     "keep nothing between calls but in persistent buffers, and take a schedule from the function's `epoch` parameter"
 )
 
 Rows = Sequence[Any]
-Experiment = Callable[[Rows, list[Rows]], None]
+Experiment = Callable[[Rows, list[Rows]], object]
 
 
 class Terms(NamedTuple):
@@ -96,9 +102,17 @@ class Experiments:
                 self._trial(size)
 
     def _trial(self, size: int) -> None:
-        self._until_shown(size, self._scale_and_swap, self._scale_and_swap)
-        if not self.terms.batch_size:
-            self._until_shown(size, partial(self._split, (1,)), partial(self._split, (1, SEEDS, 16 * SEEDS)))
+        try:
+            self._until_shown(size, self._scale_and_swap, partial(self._scale_and_swap, may_average=True))
+            if not self.terms.batch_size:
+                # So few are split into single rows, which BatchNorm does not take.
+                with without_dropout(self.probe.objective.model) if size < 4 else nullcontext():
+                    self._until_shown(size, partial(self._split, (1,)), partial(self._split, (1, SEEDS, 16 * SEEDS)))
+        except TooLarge:
+            self._until_shown(size, *2 * [partial(self._without_swap, size)])
+
+    def _without_swap(self, size: int, common: Rows, halves: list[Rows]) -> None:
+        self._repeat_and_scale([*halves[0], *halves[1], *common][:size], new_seed())
 
     def _until_shown(self, size: int, experiment: Experiment, again: Experiment) -> None:
         """Rows must fail twice, the second time with another seed and with some layers at rest."""
@@ -107,11 +121,13 @@ class Experiments:
             arranged = self._arrange(size, self.examples.pick_odd(size // 2) if attempt < TRIES_WITH_ODD_ROWS else [])
             with suppress(Void):
                 try:
-                    return experiment(*arranged)
+                    experiment(*arranged)
+                    return
                 except LossError:
                     pass
-                with at_rest(self.probe.objective.model):
-                    return again(*arranged)
+                with without_dropout(self.probe.objective.model):
+                    again(*arranged)
+                    return
         raise NothingShownError(
             "the loss cannot be checked, since nearly all batches are left out or have no finite loss and gradient: "
             "check the data, and whether the run has diverged. Filter unwanted rows out of the data set"
@@ -130,10 +146,8 @@ class Experiments:
         cuts = [0, free // 2, free, free + free // 2, 2 * free]
         return [rows[at] for at in common], [rest[start:stop] for start, stop in pairwise(cuts)]
 
-    def _scale_and_swap(self, common: Rows, halves: list[Rows]) -> None:
-        """Every batch has the same seed and shapes, and each row keeps its place. So dropout and other noise cancel."""
-        (a, b, c, d), seed, tolerance = halves, new_seed(), self.terms.tolerance * self.leniency
-        rows = [*common, *a, *b]
+    def _repeat_and_scale(self, rows: Rows, seed: int) -> tuple[Reading, Reading, float]:
+        """Gives both readings, and the share by which rounding has moved the gradient."""
         # A factor that is no power of two changes every rounding in the backward pass, and none in the forward pass.
         first, again = self.probe.gradient(rows, seed), self.probe.gradient(rows, seed, 0.99)
         if not first.gradient:
@@ -143,17 +157,53 @@ class Experiments:
                 f"the same batch and seed gave gradients {noise:.0%} apart: draw noise from torch's own generator or "
                 f"in the data set, and {_KEEP_NOTHING}"
             )
-        self._scale(rows, seed, first.gradient, tolerance + 4 * noise)
-        if self.terms.batch_size:
+        self._scale(rows, seed, first.gradient, self.terms.tolerance * self.leniency + 4 * noise)
+        return first, again, noise
+
+    def _scale_and_swap(self, common: Rows, halves: list[Rows], may_average: bool = False) -> None:
+        """Every batch has the same seed and shapes, and each row keeps its place. So dropout and other noise cancel."""
+        (a, b, c, d), seed, tolerance = halves, new_seed(), self.terms.tolerance * self.leniency
+        batches = [[*common, *one, *other] for one, other in ((a, b), (c, d), (a, d), (c, b))]
+        first, again, noise = self._repeat_and_scale(batches[0], seed)
+        if self.terms.batch_size and not self.probe.objective.is_count_guessed:
             return
-        others = [self.probe.gradient([*common, *one, *other], seed) for one, other in ((c, d), (a, d), (c, b))]
-        totals, gradients = [it.total for it in (first, *others)], [it.gradient for it in (first, *others)]
+        readings = [first, *(self.probe.gradient(it, seed) for it in batches[1:])]
+        totals, gradients = [it.total for it in readings], [it.gradient for it in readings]
         off = distance(_add(gradients[0], gradients[1]), _add(gradients[2], gradients[3]))
         # In bfloat16 rounding alone moves a gradient by some percent. The losses show whether it was only that.
         slack = (tolerance / GRADIENT_PER_VALUE + self.probe.rounding) * sum(map(abs, totals)) / 2
         losses_agree = abs(sum(totals[:2]) - sum(totals[2:])) <= slack + 4 * abs(first.total - again.total)
-        if off > tolerance + (6 * noise if losses_agree else 0):
+        if off <= (tolerance := tolerance + (6 * noise if losses_agree else 0)):
+            return
+        if self.terms.batch_size:
+            if _add_up_by_other_counts(gradients, off):
+                raise LossError(f"two batches' gradient changed by {off:.1%} when they swapped rows, by a wrong count")
+        elif not (may_average and self._is_only_noise(batches, first, tolerance)):
             raise LossError(f"two batches' gradient changed by {off:.1%} when they swapped rows: {_ADVICE}")
+
+    def _is_only_noise(self, batches: list[list[Any]], first: Reading, tolerance: float) -> bool:
+        """Whether a swap changes nothing on average, as when a row's mask is drawn after those of the rows before it.
+
+        Some seeds find the direction of the mean change, and others measure the change in that direction.
+        """
+        if self.probe.gradient(batches[0], new_seed()).total == first.total:
+            return False
+
+        def swaps(count: int) -> Iterator[tuple[Gradient, Gradient]]:
+            for seed in (new_seed() for _ in range(count)):
+                with suppress(Void):
+                    ab, cd, ad, cb = (self.probe.gradient(it, seed).gradient for it in batches)
+                    yield _add(ab, cd), _add(_add(ab, cd), _add(ad, cb), -1)
+
+        if len(firsts := list(swaps(SWAP_SEEDS))) < 2:
+            raise Void
+        whole, direction = (reduce(_add, it) for it in zip(*firsts, strict=True))
+        allowed, changes = tolerance * norm(whole) / len(firsts), []
+        for seeds, deviations in ((SWAP_SEEDS, 1.0), (3 * SWAP_SEEDS, 4.5)):
+            changes += [_dot(it, direction) / (norm(direction) or 1.0) for _, it in swaps(seeds)]
+            if len(changes) < 2 or np.mean(changes) - deviations * np.std(changes) / len(changes) ** 0.5 <= allowed:
+                return True
+        return False
 
     def _scale(self, rows: Rows, seed: int, first: Gradient, tolerance: float) -> None:
         """A much larger loss shows clipping that no batch has reached yet."""
@@ -190,7 +240,7 @@ class Experiments:
         if not len(off):
             return
         name, ours, theirs = ("count", "summed loss")[off[0]], one[:, off[0]].mean(), other[:, off[0]].mean()
-        raise LossError(f"a batch's {name} is {ours:.4g}, against {theirs:.4g} for its parts: {_ADVICE}")
+        raise LossError(f"a batch's {name} is {ours:.4g}, against {theirs:.4g} for its parts. {_PADDING}, {_ADVICE}")
 
     def _sums(self, batches: Sequence[Rows], seeds: int) -> NDArray[np.float64]:
         """For each seed: the batches' count, their summed loss, and the sum of those losses' sizes."""
@@ -207,7 +257,7 @@ class Experiments:
         size, seed = self.terms.batch_size or min(max(size, 2), 4), new_seed()
 
         def losses(rows: Rows, calls: int) -> list[float]:
-            with eager(), suppress(Void):
+            with eager(), suppress(Void, TooLarge):
                 return [self.probe.value(rows, seed).mean for _ in range(calls)]
             return []
 
@@ -232,6 +282,19 @@ class Experiments:
 
 def _add(one: Gradient, other: Gradient, sign: int = 1) -> Gradient:
     return {**one, **{name: one[name] + sign * it if name in one else sign * it for name, it in other.items()}}
+
+
+def _dot(one: Gradient, other: Gradient) -> float:
+    return sum(float(it @ other[name]) for name, it in one.items() if name in other)
+
+
+def _add_up_by_other_counts(gradients: Sequence[Gradient], off: float) -> bool:
+    """Whether a swap's four gradients would agree under other weights. Where rows affect each other, none will do."""
+    units = [{name: it / (norm(one) or 1.0) for name, it in one.items()} for one in gradients]
+    squares, directions = np.linalg.eigh([[_dot(one, other) for other in units] for one in units])
+    least, second = np.sqrt(np.abs(squares[:2]))
+    weights = directions[:, 0] * [1, 1, -1, -1]
+    return bool(5 * least < min(off, second) and ((weights > 0).all() or (weights < 0).all()))
 
 
 def norm(gradient: Gradient) -> float:

@@ -1,10 +1,9 @@
 """Trains with one loss function: checks it, and turns each batch into a contribution to the run."""
 
-import json
 import operator
 import time
 from collections.abc import Generator, Iterator, Sized
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, nullcontext
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
 
@@ -13,7 +12,7 @@ from torch.utils.data import default_collate
 
 from ..errors import LossError, ModelMismatchError
 from ..peer.records import Batch
-from . import reference
+from .agreement import Agreement
 from .experiments import Experiments
 from .feeds import DataSet, Loading, Stream, is_data_set
 from .feeds import Drawn as Drawn
@@ -43,6 +42,7 @@ class Passed:
     given: tuple[object, ...]
     next_trial_at: float
     odd_rows: list[int]
+    agreement: Agreement
 
 
 class Learner:
@@ -74,7 +74,7 @@ class Learner:
         check_loading(loading)
         self._objective, self._experiments = Objective(optimizer._model, loss, loss_scale), experiments
         self._next_trial_at = time.monotonic()
-        with optimizer._guarded():
+        with optimizer._guarded(), nullcontext() if beside else optimizer._reference.withdrawn_if_refused():
             optimizer._check_count(self.batch_size)
             self._feed: DataSet | Stream
             if beside is not None:
@@ -85,14 +85,18 @@ class Learner:
                 self._feed = Stream(data, self.batch_size, self._collate, loading, optimizer._read_ahead)
             optimizer._begin()
             self._hooks, self._terms = optimizer._local.count_hooks(), optimizer._terms
+            self._agreement = Agreement(
+                optimizer._reference, optimizer.run.fingerprint, isinstance(self._feed, DataSet)
+            )
             # A loop may call `minimize` anew for each pass.
             given, passed = (loss, self._collate, self.batch_size, self._hooks, self._terms), optimizer._passed
             if passed is not None and passed.data is data and passed.given == given:
                 self._next_trial_at, self._feed.examples.odd = passed.next_trial_at, passed.odd_rows
+                self._agreement = passed.agreement
             elif experiments and not optimizer.ended:
                 with self._feed.ready_for_checks():
                     optimizer._on_every_rank(self._check_first)
-                optimizer._passed = Passed(data, given, self._next_trial_at, self._feed.examples.odd)
+                optimizer._passed = Passed(data, given, self._next_trial_at, self._feed.examples.odd, self._agreement)
                 # The swarm may have moved on meanwhile.
                 optimizer.restore()
 
@@ -139,6 +143,9 @@ class Learner:
                     self._check_again()
                 optimizer._put_in_own_weights()
                 mean = objective.backward(drawn.batch if self._has_the_runs_size(drawn) else None)
+                if mean is not None and (factor := self._agreement.count_factor(optimizer._weight_per_sample)) != 1:
+                    mean = mean._replace(count=mean.count * factor)
+                optimizer._reference.note_batch()
                 objective.adapt_scale(optimizer._finish(drawn, mean, objective.scale))
             finally:
                 objective.clear()
@@ -162,32 +169,39 @@ class Learner:
         self._refuse_other_size()
         if terms.allows_anything or not len(examples.source):
             return
-        self._objective.epoch, fingerprint = optimizer.epoch, optimizer.run.fingerprint
-        theirs = json.loads(fingerprint).get("loss") if fingerprint and isinstance(self._feed, DataSet) else None
+        self._objective.epoch, agreement = optimizer.epoch, self._agreement
         with self._probe() as probe:
+            agreement.meet_organisers(probe, examples, self.batch_size, terms)
             probe.find_moved(examples.pick(self.batch_size))
-            if theirs is None:
+            if agreement.organisers is not None and isinstance(self._feed, DataSet):
+                examples.odd = agreement.organisers["odd_rows"]
+            else:
                 examples.find_odd(probe, SCANNED_ROWS, SCAN_S)
-        is_vouched_for = False
-        if theirs is not None:
-            examples.odd, moving = theirs["odd_rows"], optimizer._local.moving()
-            is_vouched_for = reference.compare(theirs, self._objective, examples.source, moving, terms)
-        trials, leniency = (1, LENIENCY) if is_vouched_for else (FIRST_TRIALS, 1.0)
+        trials, leniency = (1, LENIENCY) if agreement.is_vouched_for else (FIRST_TRIALS, 1.0)
         with self._timed(trials), self._probe() as probe:
             Experiments(probe, examples, terms, leniency).run(self.batch_size, trials)
+        # The other ranks have yet to hear what rank 0 offers, and compare before their first batch.
+        if optimizer._is_peer:
+            with self._probe() as probe:
+                agreement.meet_others(probe, examples, self.batch_size, terms)
 
     def _check_again(self) -> None:
-        """Now and then, and as soon as a hook or an amendment may have changed the answer."""
-        optimizer = self._optimizer
+        """Now and then, and as soon as a hook, an amendment or a new reference may have changed the answer."""
+        optimizer, examples = self._optimizer, self._feed.examples
         hooks, terms = optimizer._local.count_hooks(), optimizer._terms
         is_due = optimizer._is_peer and time.monotonic() > self._next_trial_at
-        if not is_due and (hooks, terms) == (self._hooks, self._terms):
-            return
+        is_due = is_due or (hooks, terms) != (self._hooks, self._terms)
         # An edit is found after the batch, and would be blamed on the loss here.
-        if not terms.allows_anything and not optimizer._is_edited():
-            with self._timed(1), self._feed.ready_for_checks(), self._probe() as probe:
-                Experiments(probe, self._feed.examples, terms, LENIENCY).run_again(self.batch_size)
-            self._hooks, self._terms = hooks, terms
+        if not (is_due or self._agreement.is_outdated) or terms.allows_anything or optimizer._is_edited():
+            return
+        with self._feed.ready_for_checks(), optimizer._reference.withdrawn_if_refused():
+            if is_due:
+                with self._timed(1), self._probe() as probe:
+                    Experiments(probe, examples, terms, LENIENCY).run_again(self.batch_size)
+                self._hooks, self._terms = hooks, terms
+            if self._agreement.is_outdated:
+                with self._probe() as probe:
+                    self._agreement.meet_others(probe, examples, self.batch_size, terms)
 
     @contextmanager
     def _timed(self, trials: int) -> Iterator[None]:
@@ -202,7 +216,7 @@ class Learner:
         local = self._optimizer._local
         local.check()
         try:
-            with Probe(self._objective, self._feed.examples.source, local.moving()) as probe:
+            with Probe(self._objective, self._feed.examples.source, local.moving(), self.batch_size) as probe:
                 yield probe
         finally:
             local.restore_buffers()

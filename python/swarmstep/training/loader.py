@@ -89,12 +89,12 @@ class Loader(Source):
         if not self._has_workers:
             return super().run(function, *arguments)
         assert self._pass is not None, "checks run inside `ready_for_checks`"
-        outcome: Result | ExceptionWrapper
+        outcome: Result
         outcome, generators = self._pass.take(self._pass.ask(_Call(function, arguments, _generators())))
         _set_generators(generators)
         if isinstance(outcome, ExceptionWrapper):
-            outcome.reraise()
-        return outcome  # type: ignore[return-value]
+            outcome.reraise()  # type: ignore[no-untyped-call]
+        return outcome
 
 
 class _Call(NamedTuple):
@@ -170,7 +170,7 @@ class _Reader:
         try:
             outcome = call.function(self.source, *call.arguments)
         except Exception:
-            outcome = ExceptionWrapper(where="in a DataLoader's worker")
+            outcome = ExceptionWrapper(where="in a DataLoader's worker")  # type: ignore[no-untyped-call]
         after = _generators()
         _set_generators(own)
         return outcome, after

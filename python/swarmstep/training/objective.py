@@ -2,7 +2,8 @@
 
 import inspect
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, NamedTuple, SupportsFloat
 
@@ -18,6 +19,17 @@ BATCHES_BEFORE_GROWTH = 2000
 """After so many with no overflow a halved loss scale is doubled again, as by PyTorch's `GradScaler`."""
 
 experimenting = ContextVar("experimenting", default=False)
+is_at_first_epoch = ContextVar("is_at_first_epoch", default=False)
+
+
+@contextmanager
+def at_first_epoch() -> Iterator[None]:
+    """Trainers compare their losses at different times, so a loss with a schedule is told that the epoch is 0."""
+    token = is_at_first_epoch.set(True)
+    try:
+        yield
+    finally:
+        is_at_first_epoch.reset(token)
 
 
 def is_experimenting() -> bool:
@@ -29,6 +41,13 @@ class Mean(NamedTuple):
     loss: Tensor
     count: Tensor | float  # type: ignore[assignment]
     """A tensor stays one, since reading it would wait for its device."""
+
+
+class Guessed(NamedTuple):
+    """A loss function's result whose count a connector has found, and the user has not stated."""
+
+    loss: Tensor
+    count: Tensor | int  # type: ignore[assignment]
 
 
 class InPasses(NamedTuple):
@@ -51,6 +70,7 @@ class Objective:
         self.scale = self._largest_scale = float(loss_scale)
         """What the gradients that `backward` leaves have been multiplied by."""
         self._batches_at_scale = 0
+        self.is_count_guessed = False
 
     def forward(self, batch: Any) -> Mean | None:
         """`None` if the batch is left out."""
@@ -60,6 +80,7 @@ class Objective:
         result = self._call(batch)
         if any(it.grad is not None for it in self.parameters.values()):
             raise LossError("the loss function has made gradients: return the loss, and do not call backward()")
+        self.is_count_guessed |= isinstance(result, Guessed)
         return None if result is None else _checked(result)
 
     def _call(self, batch: Any) -> object:
@@ -71,7 +92,8 @@ class Objective:
         # An evaluation inside the same autocast region would have left casts that no gradient flows through.
         torch.clear_autocast_cache()
         with torch.enable_grad():
-            return self._loss(self.model, batch, **{"epoch": self.epoch} if self._takes_epoch else {})
+            epoch = 0 if is_at_first_epoch.get() else self.epoch
+            return self._loss(self.model, batch, **{"epoch": epoch} if self._takes_epoch else {})
 
     def backward(self, batch: Any, factor: float = 1.0) -> Mean | None:
         """As `forward`, and leaves in the model the gradient of the mean, times `scale` and `factor`."""

@@ -22,8 +22,9 @@ from .experiments import Terms
 from .feeds import Drawn, Loading, ReadAhead
 from .learner import Learner, Passed
 from .local_steps import LocalSteps
-from .objective import Loss, Mean, checked_count
+from .objective import Loss, Mean, checked_count, is_at_first_epoch
 from .pace import fitted
+from .setup import MOST_COUNT_RATIO
 from .source import Collate
 from .sums import Sums
 from .verdict import NO_GRADIENT, Gradient, Verdict, known, number
@@ -34,8 +35,6 @@ if TYPE_CHECKING:
 MOST_EDITS_IN_A_ROW = 5
 """A loop that changes parameters before every batch would never have one count."""
 SAMPLES_TO_COMPARE_COUNTS = 256
-MOST_COUNT_RATIO = 2.0
-"""Peers whose counts for each row differ by more are taken to count different things."""
 
 
 class Optimizer(Member, torch.optim.Optimizer):
@@ -117,6 +116,11 @@ class Optimizer(Member, torch.optim.Optimizer):
             self._hand_in([])
             self._take_turn(reload=self._is_edited())
             self._take_out_own_weights()
+
+    @property
+    def epoch(self) -> int:
+        """The epoch whose parameters the model has. A loss that is being compared with the run's finds 0."""
+        return 0 if is_at_first_epoch.get() else super().epoch
 
     @property
     def local_steps_taken(self) -> int:
@@ -278,7 +282,7 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def _use_rows(self, data: Sized) -> checks.RowCheck:
         self._node.use_rows(len(data))
-        return checks.of(self._node, self.run.fingerprint)
+        return checks.of(self._node, self.run.fingerprint, self._reference)
 
     def _is_edited(self) -> bool:
         """Whether the model differs from the swarm's state. This waits for its devices."""

@@ -4,7 +4,7 @@ import functools
 import math
 import random
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from typing import Any, NamedTuple
 
@@ -12,6 +12,8 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _BatchNorm
+from torch.overrides import TorchFunctionMode
 
 from ..errors import LossError, SwarmstepError
 from ..model.inventory import Slot
@@ -22,6 +24,7 @@ Gradient = dict[str, Tensor]
 """By the parameters' names. To save memory, each matrix is folded into one row with fixed signs."""
 
 _RESTING_LAYERS = re.compile("drop|stochasticdepth|attention|attn|batchnorm", re.IGNORECASE)
+_DROPOUTS = re.compile(r"(feature_)?(alpha_)?dropout(\dd)?")
 
 _IN_AN_EXPERIMENT = (
     "swarmstep was checking the loss function, on batches of several sizes. "
@@ -33,6 +36,10 @@ chance = random.Random()
 
 class Void(Exception):
     """These rows show nothing: they were left out, or gave no finite loss or gradient."""
+
+
+class TooLarge(Exception):
+    """A batch with more rows than the trainer's own did not fit the memory."""
 
 
 class Reading(NamedTuple):
@@ -51,8 +58,10 @@ class Reading(NamedTuple):
 class Probe:
     """Use it in a `with`. Batches may change the `moving` tensors, which are put back after each."""
 
-    def __init__(self, objective: Objective, source: Source, moving: Iterable[Slot]) -> None:
+    def __init__(self, objective: Objective, source: Source, moving: Iterable[Slot], size: float = math.inf) -> None:
         self.objective, self.source, self.collate = objective, source, source.collate
+        self.size = size
+        """The rows in the trainer's own batches."""
         self._kept = [(slot, slot.tensor, slot.tensor.detach().clone()) for slot in moving]
         self._cards = {it.device for it in objective.parameters.values() if not it.is_cpu}
         self.rounding = 0.0
@@ -65,16 +74,20 @@ class Probe:
     def __exit__(self, *_: object) -> None:
         experimenting.reset(self._token)
 
+    def anew(self) -> "Probe":
+        """One that puts the moving tensors back as they are now."""
+        return Probe(self.objective, self.source, [slot for slot, _, _ in self._kept], self.size)
+
     def value(self, rows: Sequence[Any], seed: int) -> Reading:
         """With no gradient."""
-        with self.batch(seed):
+        with self.batch(seed, len(rows)):
             return self.read(self.objective.forward(self.collate(rows)))
 
     def gradient(self, rows: Sequence[Any], seed: int, factor: float = 1.0) -> Reading:
         """The backward pass runs on `factor` times the loss, and its result is divided by that."""
         objective = self.objective
         while True:
-            with self.batch(seed):
+            with self.batch(seed, len(rows)):
                 reading = self.read(objective.backward(self.collate(rows), factor))
                 if not reading.count:
                     raise Void
@@ -100,7 +113,7 @@ class Probe:
         return Reading(loss, count, {})
 
     @contextmanager
-    def batch(self, seed: int) -> Iterator[None]:
+    def batch(self, seed: int, rows: int = 0) -> Iterator[None]:
         """A context for one call of the loss function."""
         calls = _collective_calls()
         try:
@@ -109,6 +122,8 @@ class Probe:
         except (Void, SwarmstepError):
             raise
         except Exception as error:
+            if rows > self.size and _is_out_of_memory(error):
+                raise TooLarge from None
             vars(error).setdefault("__notes__", [_IN_AN_EXPERIMENT])
             raise
         finally:
@@ -176,7 +191,47 @@ def at_rest(model: nn.Module) -> Iterator[None]:
         for layer in (it for it in layers if "train" not in vars(it)):
             vars(layer)["train"] = lambda mode=True, layer=layer: layer
             stack.callback(vars(layer).pop, "train")
+        for layer in layers:
+            if caches := {key: dict(it) for key, it in vars(layer).items() if type(it) is dict and key[0] != "_"}:
+                stack.enter_context(layer.register_forward_hook(functools.partial(_forget, caches)))
         yield
+
+
+def _forget(caches: dict[str, dict[Any, Any]], layer: nn.Module, *_: object) -> None:
+    """Out of training mode a layer may cache what it makes of its weights, as LeViT's attention does."""
+    vars(layer).update({key: dict(it) for key, it in caches.items()})
+
+
+@contextmanager
+def without_dropout(model: nn.Module) -> Iterator[None]:
+    """As `at_rest`, and also for the dropout and the batch statistics that no layer's mode turns off.
+
+    Fingerprints have figures that were made `at_rest`, so that must stay as it is.
+    """
+    with at_rest(model), _NoDropout(), ExitStack() as stack:
+
+        def replace(layer: nn.Module, name: str, value: object) -> None:
+            stack.callback(setattr, layer, name, getattr(layer, name))
+            setattr(layer, name, value)
+
+        device = next(model.parameters()).device
+        for layer in model.modules():
+            if isinstance(layer, nn.RNNBase):
+                replace(layer, "dropout", 0.0)
+            elif isinstance(layer, _BatchNorm) and layer.running_mean is None:
+                like = layer.weight.detach() if layer.affine else torch.empty(layer.num_features, device=device)
+                replace(layer, "running_mean", torch.zeros_like(like))
+                replace(layer, "running_var", torch.ones_like(like))
+        yield
+
+
+class _NoDropout(TorchFunctionMode):
+    def __torch_function__(
+        self, function: Callable[..., Any], _: Any, arguments: Any = (), keywords: Any = None
+    ) -> Any:
+        if _DROPOUTS.fullmatch(getattr(function, "__name__", "")) and arguments:
+            return arguments[0].clone()
+        return function(*arguments, **keywords or {})
 
 
 def signs(length: int) -> Tensor:
@@ -201,6 +256,11 @@ def _folded(parameters: dict[str, nn.Parameter], scale: float) -> tuple[Gradient
             folded[name] = row.cpu().double() * scale
             square += float(norms.cpu().double().square().sum())
     return folded, square**0.5 * scale
+
+
+def _is_out_of_memory(error: Exception) -> bool:
+    """PyTorch has no class for that of the host."""
+    return isinstance(error, MemoryError | torch.OutOfMemoryError) or "can't allocate memory" in str(error)
 
 
 def _are_equal(one: Tensor | None, other: Tensor) -> bool:

@@ -1,6 +1,7 @@
-"""The organiser's loss, count and gradient on a few rows, which every volunteer's function must give too.
+"""The run's loss, count and gradient on a few rows, which every volunteer's function must give too.
 
-A newcomer never sees the first weights, so both sides make up the same ones. See journal/minimize.md.
+They are the organiser's, or else the first trainer's. A newcomer never sees the first weights, so both sides make up
+the same ones. See journal/minimize.md.
 """
 
 import hashlib
@@ -14,27 +15,29 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
-from torch.nn.modules.dropout import _DropoutNd
 from torch.utils.data import default_collate
 
 from ..errors import LossError
 from ..model.inventory import Slot, slots_of
-from . import same_noise
-from .examples import Examples
+from . import same_noise, setup
+from .examples import Examples, sum_of
 from .experiments import SMALL_BATCH, Experiments, distance
 from .experiments import Terms as Terms
-from .objective import Loss, Objective, held_in_eval
-from .probe import Probe, Void, at_rest, chance, in_mode, new_seed, signs
+from .objective import Loss, Objective, at_first_epoch, held_in_eval
+from .probe import Probe, TooLarge, Void, at_rest, chance, in_mode, new_seed, signs
 from .source import Collate, Source
 
 TRIALS = 16
 SCANNED_ROWS, SCAN_S = 1 << 16, 20.0
 BATCHES = 6
 ORGANISERS_SEEDS, VOLUNTEERS_SEEDS, SEEDS_TO_SEE_NOISE = 48, 16, 8
+TRIES = 3
 SKETCH_SUMS = 32
 FEWEST_SAMPLES = 4
 MOST_CODEBOOK_VALUES = 1 << 22
 """The organiser has yet to list the frozen parameters that batches change. A larger one is taken to stay as it is."""
+MOST_FROZEN_VALUES = 1 << 24
+"""The organiser's frozen parameters are made up too, unless there are more. Those come from a file that all have."""
 LEAST_NOISE = 1e-4
 """`float32` rounds a gradient by a hundredth of this, and TF32 and narrower types by several times as much."""
 
@@ -48,7 +51,18 @@ _NOISE_VALUES = 65537
 Array = NDArray[np.float64]
 
 
-class Reference(TypedDict):
+class _LaterKeys(TypedDict, total=False):
+    """Fingerprints of earlier releases lack these."""
+
+    setup: setup.Setup
+    seeds: int
+    """How many the figures are the means of, if the loss has noise."""
+    batches_sum: float
+    """Of the first batch's values. It shows whether a volunteer's rows are rounded otherwise."""
+    is_count_guessed: bool
+
+
+class Reference(_LaterKeys):
     layout: str
     """A hash of the tensors' shapes. They are known by their places, which no wrapper changes."""
     weights: list[tuple[int, float, float]]
@@ -79,30 +93,57 @@ def describe(
     small = [it for it in slots if not it.tensor.requires_grad and it.tensor.numel() <= MOST_CODEBOOK_VALUES]
     moving = [it for it in slots if it.kind == "buffer" or it in small]
     objective, held = Objective(model, loss, loss_scale), held_in_eval(model)
+    frozen = [it for it in slots if it.kind == "parameter" and not it.tensor.requires_grad]
+    is_small = sum(it.tensor.numel() for it in frozen) <= MOST_FROZEN_VALUES
     with in_mode(model.modules(), True), in_mode(held, False), Probe(objective, source, moving) as probe:
+        own_setup = setup.measure(probe, examples, size)
         examples.find_odd(probe, SCANNED_ROWS, SCAN_S)
-        moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
-        dropouts, kinds_held = _dropouts(model), _kinds_held(model)
         if not terms.allows_anything:
             Experiments(probe, examples, terms).run(terms.batch_size or SMALL_BATCH, TRIALS)
-    numbers = [chance.choices(range(len(data)), k=size) for _ in range(BATCHES)]
+        also = [it for it in frozen if is_small and it.tensor.is_floating_point()]
+        described = _describe(probe, examples, size, ORGANISERS_SEEDS, also)
+    if kinds := described["held_in_eval"]:
+        warnings.warn(
+            f"some {kinds[0]} layers are out of training mode, so every volunteer's must be. If that is not meant, as "
+            "after peft has wrapped a pretrained model, call model.train() first",
+            stacklevel=3,
+        )
+    described["setup"] = own_setup
+    return described
+
+
+def describe_trainers(probe: Probe, examples: Examples, size: int, count_factor: float) -> Reference:
+    """The same, of a trainer's loss that has passed its checks, with its counts times a factor."""
+    return _describe(probe, examples, size, VOLUNTEERS_SEEDS, [], count_factor)
+
+
+def _describe(
+    probe: Probe, examples: Examples, size: int, seeds: int, also: list[Slot], count_factor: float = 1.0
+) -> Reference:
+    """Makes up the tensors that may move, and `also` those."""
+    model = probe.objective.model
+    with at_first_epoch():
+        moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
+    slots, made_up, kinds_held = _slots(model), {id(it.tensor) for it in (*moved, *also)}, _kinds_held(model)
+    numbers = [chance.choices(range(len(probe.source)), k=size) for _ in range(BATCHES)]
     for batch, odd in zip(numbers, examples.odd, strict=False):
         batch[-1] = odd
-    weights = [(at, *_spread_of(it.tensor)) for at, it in enumerate(slots) if it in moved or _may_move(it)]
+    weights = [(at, *_spread_of(it.tensor)) for at, it in enumerate(slots) if id(it.tensor) in made_up or _may_move(it)]
     trained = [at for at, it in enumerate(slots) if it.tensor.requires_grad]
-    with _made_up(model, slots, weights, trained), Probe(objective, source, moving) as probe:
-        found = _measure(probe, numbers, SEEDS_TO_SEE_NOISE)
+    with _made_up(probe, slots, weights, trained) as probe:
+        found = _measure(probe, numbers, SEEDS_TO_SEE_NOISE, count_factor)
         numbers = [it for it, figures in zip(numbers, found, strict=True) if len(figures) > 1]
         if not numbers:
             raise LossError(
                 "on made-up weights no batch has a finite loss and gradient, so volunteers' losses cannot be compared "
-                "with this one: leave `model` and `loss` out. Each volunteer's is then still checked by itself"
+                "with this one: leave `model` and `loss` out of save_fingerprint. Each is then still checked by itself"
             )
         found = [it for it in found if len(it) > 1]
         if has_noise := any((it[:, :3].std(0) > LEAST_NOISE * abs(it[:, :3]).mean(0)).any() for it in found):
-            found = _measure(probe, numbers, ORGANISERS_SEEDS)
-        samples = _samples(probe, numbers) if has_noise else []
-        is_rounded = _is_rounded(probe, numbers)
+            more = _measure(probe, numbers, seeds - SEEDS_TO_SEE_NOISE, count_factor)
+            found = [np.array([*one, *other]) for one, other in zip(found, more, strict=True)]
+        samples = _samples(probe, numbers, count_factor) if has_noise else []
+        is_rounded, batches_sum = _is_rounded(probe, numbers), _sum_of_first(probe, numbers)
     return Reference(
         layout=_layout(slots),
         weights=weights,
@@ -114,62 +155,85 @@ def describe(
         variances=[_short(it[:, :3].var(0)) for it in found] if has_noise else None,
         samples=samples,
         is_rounded=is_rounded,
-        dropouts=dropouts,
+        dropouts=setup.dropouts(model),
         held_in_eval=kinds_held,
+        seeds=seeds,
+        batches_sum=batches_sum,
+        is_count_guessed=probe.objective.is_count_guessed,
     )
 
 
-def compare(theirs: Reference, objective: Objective, source: Source, moving: Sequence[Slot], terms: Terms) -> bool:
-    """Raises `LossError` if the loss is not the organiser's. False, with a warning, if it cannot be compared."""
-    slots, made_up = _slots(objective.model), {at for at, _, _ in theirs["weights"]}
+def compare_layers(theirs: Reference, ours: setup.Setup, model: nn.Module, whose: str) -> None:
+    """Raises `LossError` if the fingerprint's model had other dropout rates, or other layers out of training mode."""
+    if "setup" in theirs:
+        return setup.compare_layers(ours, theirs["setup"], whose)
+    setup.compare_dropouts(ours["dropouts"], theirs["dropouts"], whose)
+    for kind in sorted(set(_kinds_held(model)) ^ set(theirs["held_in_eval"])):
+        # peft may have left the organiser's dropout so, and nobody warned them. The trainers compare theirs.
+        if (is_held_here := kind not in theirs["held_in_eval"]) or kind != "dropout":
+            raise setup.other_mode(kind, is_held_here, whose)
+
+
+def compare(theirs: Reference, probe: Probe, terms: Terms, whose: str) -> float | None:
+    """Raises `LossError` if the loss is another. Gives the factor that brings a guessed count to their unit.
+
+    `None`, with a warning, if it cannot be compared.
+    """
+    slots, made_up = _slots(probe.objective.model), {at for at, _, _ in theirs["weights"]}
     if _layout(slots) != theirs["layout"]:
-        return _cannot_compare("this model lists its tensors otherwise")
-    if (dropouts := _dropouts(objective.model)) != theirs["dropouts"]:
-        raise LossError(
-            f"this is not the organiser's loss: the model's dropout rates are {dropouts}, and must be "
-            f"{theirs['dropouts']}. Build it with the organiser's config"
-        )
-    if kinds := sorted(set(_kinds_held(objective.model)) ^ set(theirs["held_in_eval"])):
-        where = (
-            "for the organiser and not here" if kinds[0] in theirs["held_in_eval"] else "here and not for the organiser"
-        )
-        advice = "peers must agree on that, so set the layers' modes in the loss function"
-        warnings.warn(f"{kinds[0]} layers are out of training mode {where}: {advice}", stacklevel=6)
-    epoch, objective.epoch = objective.epoch, 0
+        return _cannot_compare(whose, "this model lists its tensors otherwise")
+    tolerance = terms.loss_tolerance or 0.0
     try:
-        with (
-            _made_up(objective.model, slots, theirs["weights"], theirs["trained"]),
-            Probe(objective, source, moving) as probe,
-        ):
-            tolerance = terms.loss_tolerance or 0.0
-            off = _difference_in_samples(theirs, probe, tolerance) or _difference(theirs, probe, tolerance)
-    finally:
-        objective.epoch = epoch
+        with _made_up(probe, slots, theirs["weights"], theirs["trained"]) as made:
+            factor = _count_factor(theirs, made)
+            off = _difference_in_samples(theirs, made, tolerance, factor) or _difference(
+                theirs, made, tolerance, factor
+            )
+    except TooLarge:
+        return _cannot_compare(whose, "a pair of rows does not fit the memory")
     if not off:
-        return True
+        return factor
     has_others = any(it.tensor.requires_grad and at not in made_up for at, it in enumerate(slots))
     if has_others or _gap(_constants(slots, theirs["weights"]), np.array(theirs["constants"])) > 0.02:
-        return _cannot_compare("the model that was given to save_fingerprint had other frozen weights or buffers")
+        return _cannot_compare(whose, "that model had other frozen weights or buffers")
     raise LossError(
-        f"this is not the organiser's loss: on a few rows and made-up weights, {off}. Use the same loss function, "
+        f"this is not {whose} loss: on a few rows and made-up weights, {off}. Use the same rows, loss function, "
         "count and collate function, or have the organiser raise `loss_tolerance`"
     )
 
 
-def _cannot_compare(cause: str) -> bool:
-    warnings.warn(f"the loss was not compared with the organiser's, as {cause}: see that it is the same", stacklevel=6)
-    return False
+def _cannot_compare(whose: str, cause: str) -> float | None:
+    warnings.warn(f"the loss was not compared with {whose}, as {cause}: see that it is the same", stacklevel=7)
+    return None
 
 
-def _samples(probe: Probe, batches: Sequence[Sequence[int]]) -> list[same_noise.Sample | None]:
-    return [same_noise.sample(probe, numbers, seed) for seed, numbers in enumerate([*batches, *batches])]
+def _count_factor(theirs: Reference, probe: Probe) -> float:
+    """No experiment tells counts that are in proportion, so a connector's guess may be in another unit."""
+    if not (probe.objective.is_count_guessed or theirs.get("is_count_guessed")):
+        return 1.0
+    if theirs["variances"] and any(it[0] for it in theirs["variances"]):
+        return 1.0
+    found = zip(_measure(probe, theirs["batches"], 1, 1.0), theirs["figures"], strict=True)
+    ratios = [due[0] / ours[0, 0] for ours, due in found if len(ours)]
+    is_other_unit = ratios and np.ptp(ratios) <= _EXACT[0] * ratios[0] and abs(ratios[0] - 1) > _EXACT[0]
+    return float(np.median(ratios)) if is_other_unit else 1.0
 
 
-def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: float) -> str | None:
+def _sum_of_first(probe: Probe, batches: Sequence[Sequence[int]]) -> float:
+    with probe.seeded(0):
+        return sum_of(probe.collate(probe.source.fetch(batches[0])))
+
+
+def _samples(probe: Probe, batches: Sequence[Sequence[int]], count_factor: float) -> list[same_noise.Sample | None]:
+    samples = [same_noise.sample(probe, numbers, seed) for seed, numbers in enumerate([*batches, *batches])]
+    return [it and (it[0], it[1] * count_factor, it[2]) for it in samples]
+
+
+def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: float, count_factor: float) -> str | None:
     """Most must agree. In a narrow type a draw may fall on the other side of a threshold."""
     if not any(theirs["samples"]):
         return None
-    both = zip(_samples(probe, theirs["batches"]), theirs["samples"], strict=True)
+    both = zip(_samples(probe, theirs["batches"], count_factor), theirs["samples"], strict=True)
     pairs = np.array([(ours[1:], due[1:]) for ours, due in both if ours and due and ours[0] == due[0]])
     for at in range(2) if len(pairs) >= FEWEST_SAMPLES else ():
         gaps = [_gap(*it) for it in pairs[:, :, at]]
@@ -179,20 +243,24 @@ def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: flo
     return None
 
 
-def _difference(theirs: Reference, probe: Probe, least_tolerance: float) -> str | None:
+def _difference(theirs: Reference, probe: Probe, least_tolerance: float, count_factor: float) -> str | None:
     is_rounded = theirs["is_rounded"] or theirs["variances"] or _is_rounded(probe, theirs["batches"])
+    if not is_rounded and "batches_sum" in theirs:
+        is_rounded = not np.isclose(_sum_of_first(probe, theirs["batches"]), theirs["batches_sum"], 1e-7, 0.0)
     tolerances = np.maximum(_ROUNDED if is_rounded else _EXACT, least_tolerance)
-    # Noise may be so rare that the organiser has met none.
-    for _ in range(1 if theirs["variances"] else 3):
-        found = _measure(probe, theirs["batches"], VOLUNTEERS_SEEDS if theirs["variances"] else 1)
+    # Noise may be so rare that the organiser has met none, or have so long a tail that one draw moves the mean.
+    for _ in range(TRIES):
+        found = _measure(probe, theirs["batches"], VOLUNTEERS_SEEDS if theirs["variances"] else 1, count_factor)
         # A volunteer may leave out batches of its own.
         if not (kept := [at for at, it in enumerate(found) if len(it)]):
             off = "no batch has a finite loss and gradient"
             continue
         ours, due = np.array([found[at].mean(0) for at in kept]), np.array(theirs["figures"])[kept]
         if theirs["variances"]:
-            shares = np.array([[1 / len(found[at]) + 1 / ORGANISERS_SEEDS] for at in kept])
-            noise = np.sqrt((np.array(theirs["variances"])[kept] * shares).sum(0))
+            # Each side's few seeds may have missed the tail, so the larger variance stands for both.
+            variances = np.maximum(np.array(theirs["variances"])[kept], [found[at][:, :3].var(0) for at in kept])
+            shares = np.array([[1 / len(found[at]) + 1 / theirs.get("seeds", ORGANISERS_SEEDS)] for at in kept])
+            noise = np.sqrt((variances * shares).sum(0))
             gaps = (abs(ours[:, :3].sum(0) - due.sum(0)) - 5 * noise) / np.maximum(abs(due).sum(0), 1e-30)
         else:
             gaps = np.array([*(_gap(ours[:, at], due[:, at]) for at in range(3)), _gap(ours[:, 3:], due[:, 3:])])
@@ -206,7 +274,7 @@ def _difference(theirs: Reference, probe: Probe, least_tolerance: float) -> str 
     return off
 
 
-def _measure(probe: Probe, batches: Sequence[Sequence[int]], seeds: int) -> list[Array]:
+def _measure(probe: Probe, batches: Sequence[Sequence[int]], seeds: int, count_factor: float) -> list[Array]:
     """For each batch, a row of figures for each seed with which it is not void."""
     found: list[list[list[float]]] = [[] for _ in batches]
     for numbers, figures in [*zip(batches, found, strict=True)] * seeds:
@@ -218,7 +286,7 @@ def _measure(probe: Probe, batches: Sequence[Sequence[int]], seeds: int) -> list
                 reading.gradient.get(name, torch.zeros(it[:1].numel() if it.dim() > 1 else it.numel()))
                 for name, it in parameters
             ]
-            figures.append([reading.count, reading.mean, reading.norm, *_sketch(rows) / reading.count])
+            figures.append([reading.count * count_factor, reading.mean, reading.norm, *_sketch(rows) / reading.count])
     return [np.array(it) for it in found]
 
 
@@ -232,12 +300,21 @@ def _is_rounded(probe: Probe, batches: Sequence[Sequence[int]]) -> bool:
 
 @contextmanager
 def _made_up(
-    model: nn.Module, slots: Sequence[Slot], weights: Sequence[tuple[int, float, float]], trained: Sequence[int]
-) -> Iterator[None]:
-    """The values fit `bfloat16`, so that a model of that type has the very same."""
+    probe: Probe, slots: Sequence[Slot], weights: Sequence[tuple[int, float, float]], trained: Sequence[int]
+) -> Iterator[Probe]:
+    """Gives a probe of the made-up model. The values fit `bfloat16`, so that a model of that type has the very same."""
+    model = probe.objective.model
     noise = torch.from_numpy(np.random.RandomState(0).standard_normal(_NOISE_VALUES)).float()
     flags = [(it.tensor, it.tensor.requires_grad) for it in slots if it.kind == "parameter"]
     before = [(slots[at].tensor.detach(), slots[at].tensor.detach().to("cpu", copy=True)) for at, _, _ in weights]
+    true_values = {(ours.data_ptr(), ours.shape): values for ours, values in before}
+
+    def show_true_values(_module: nn.Module, state: dict[str, Any], *_: object) -> None:
+        """A signal's handler may save the model meanwhile."""
+        tensors = {name: it for name, it in state.items() if isinstance(it, Tensor) and not it.is_sparse}
+        state.update({name: true_values.get((it.data_ptr(), it.shape), it) for name, it in tensors.items()})
+
+    hook = model.register_state_dict_post_hook(show_true_values)  # type: ignore[no-untyped-call]
     try:
         for (at, mean, spread), (ours, _) in zip(weights, before, strict=True):
             values = (mean + spread * noise.roll(997 * at)).bfloat16().to(ours.device)
@@ -245,13 +322,14 @@ def _made_up(
         with_gradient = {id(slots[at].tensor) for at in trained}
         for parameter, _ in flags:
             parameter.requires_grad_(id(parameter) in with_gradient)
-        with in_mode(model.modules(), True), at_rest(model):
-            yield
+        with in_mode(model.modules(), True), at_rest(model), at_first_epoch():
+            yield probe.anew()
     finally:
         for parameter, flag in flags:
             parameter.requires_grad_(flag)
         for ours, values in before:
             ours.copy_(values)
+        hook.remove()
 
 
 def _slots(model: nn.Module) -> list[Slot]:
@@ -260,14 +338,10 @@ def _slots(model: nn.Module) -> list[Slot]:
     return list({id(it.tensor): it for it in every}.values())
 
 
-def _dropouts(model: nn.Module) -> list[float]:
-    return sorted({it.p for it in model.modules() if isinstance(it, _DropoutNd) and it.p})
-
-
 def _kinds_held(model: nn.Module) -> list[str]:
-    layers = [it for it in model.modules() if not it.training]
-    kinds = ["norm" for it in layers if isinstance(it, _NormBase) and it.track_running_stats]
-    return sorted({*kinds, *("dropout" for it in layers if isinstance(it, _DropoutNd) and it.p)})
+    return sorted(
+        kind for kind, layers in setup.layers_with_modes(model).items() if not all(it.training for it in layers)
+    )
 
 
 def _layout(slots: Sequence[Slot]) -> str:

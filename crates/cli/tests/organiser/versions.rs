@@ -14,7 +14,7 @@ pub fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 #[test]
 fn a_folder_in_an_earlier_or_a_later_format_is_refused_and_left_as_it_is() {
     // The first format had no line that named it.
-    for line in ["", "swarmstep format 2\n", "swarmstep format 9\n"] {
+    for line in ["", "swarmstep format 2\n", "swarmstep format 10\n"] {
         let run = Run::describe(RECIPE);
         run.succeed("init run.toml --dir office --peer 127.0.0.1:1");
         fs::rename(run.path("office/first-peer"), run.path("first")).unwrap();

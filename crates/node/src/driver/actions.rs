@@ -25,6 +25,9 @@ impl Driver {
         if let Some(answer) = self.peer.last_read() {
             self.board.reads.post(answer);
         }
+        if let Some(answer) = self.peer.chosen_reference() {
+            self.board.offers.post(answer);
+        }
         if !self.shard_jobs.is_empty() {
             self.arithmetic.submit(arithmetic::Task::Shards(std::mem::take(&mut self.shard_jobs)));
         }

@@ -73,6 +73,7 @@ pub(crate) struct Driver {
     board: Arc<Board>,
     /// The numbers of the user's questions about what is saved.
     questions: watch::Receiver<u64>,
+    offers: watch::Receiver<swarmstep_protocol::TrainersOffer>,
     reports: mpsc::UnboundedReceiver<Result<Event, StopError>>,
     training: Option<Worker<training::Task>>,
     summing: Worker<summing::Task>,
@@ -193,6 +194,7 @@ impl Driver {
             counters: counters.clone(),
             leave,
             questions: board.reads.questions(),
+            offers: board.offers.watch(),
             board,
             reports,
             training: training.map_err(StartError::Threads)?,
@@ -273,6 +275,7 @@ impl Driver {
             Some(report) = self.reports.recv() => Input::Worker(report),
             Some(event) = self.rendezvous.next() => Input::Worker(Ok(event)),
             Ok(()) = self.questions.changed() => Input::Read(*self.questions.borrow_and_update()),
+            Ok(()) = self.offers.changed() => Input::Worker(Ok(Event::Offer(self.offers.borrow_and_update().clone()))),
             Ok(()) = self.leave.changed() => Input::Leave,
         }
     }

@@ -14,6 +14,7 @@ use super::waits::{Awaited, Wait};
 use crate::caps::{Account, Usage};
 use crate::clock::Moment;
 use crate::disk::last_epoch;
+use crate::offers::ReferenceOffers;
 use crate::reads::Reads;
 
 /// The part of a status that is not in the ledger.
@@ -46,6 +47,7 @@ pub(crate) struct Board {
     posted: Mutex<Option<(Present, Arc<Ledger>)>>,
     backing: Mutex<Backing>,
     pub reads: Reads,
+    pub offers: ReferenceOffers,
     awaited: Mutex<Awaited>,
     /// The batches that the trainer has dropped without the protocol hearing why.
     trainers_drops: Mutex<Drops>,

@@ -263,6 +263,7 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
     let course = parent.course().next(&cx.charter, cx.anchors.amendments(), epoch, closed);
     let leases =
         LeaseTerms::in_seal(&cx.charter, &course, closed).map(|it| parent.next_leases(it, update.as_ref(), &roster));
+    let reference = parent.next_reference(course.edition(closed), update.as_ref(), &cx.offers);
     Body {
         epoch,
         closed,
@@ -279,6 +280,6 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         state,
         roster,
         floor: cx.anchors.newest().floor.rank,
-        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback, course, leases },
+        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback, course, leases, reference },
     }
 }

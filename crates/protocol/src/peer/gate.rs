@@ -30,6 +30,7 @@ fn right_to(message: &Message) -> Right {
         Message::Hail(_) | Message::AskPapers(..) | Message::AskSeal(_) | Message::Introduce(_) => Right::Ask,
         Message::Papers(_) | Message::Addresses(_) | Message::Untested(_) => Right::None,
         Message::CopyCheckpoint(_) | Message::OfferCheckpoint(_) | Message::AskCheckpoint { .. } => Right::None,
+        Message::Offers(..) | Message::Choice(..) => Right::None,
         // It is taken only if a known seal names its hash.
         Message::MissedSeal(_) => Right::Tell,
         Message::Ack(..) | Message::Have(_) | Message::Request(_) => Right::Tell,

@@ -85,6 +85,8 @@ impl Peer {
             (Message::Hail(hail), None) => self.on_hail(from, *hail),
             (Message::AskPapers(anchor, tip), None) => self.on_ask_papers(from, anchor, tip),
             (Message::AskSeal(hash), None) => self.on_ask_seal(from, hash),
+            (Message::Offers(round, offers), None) => self.on_offers(from, round, *offers),
+            (Message::Choice(question, choice), None) => self.on_choice(from, question, *choice),
             (Message::MissedSeal(seal), None) => self.on_missed_seal(from, seal),
             (Message::Anchoring(message), None) => self.on_anchoring(from, *message),
             (Message::Papers(papers), None) => self.on_papers(from, papers),

@@ -12,6 +12,7 @@ mod job_texts;
 pub(crate) mod lender;
 mod log_gaps;
 mod missed_seals;
+mod offers;
 mod reads;
 mod snapshot;
 mod startup;
@@ -100,6 +101,7 @@ pub struct Peer {
     /// In which round it last told which leaders of how many amendments.
     amendments_timer: ReportTimer<(RoundId, Vec<PeerId>, usize)>,
     job_texts: job_texts::JobTexts,
+    offering: offers::Offering,
     /// Since when it has known that the run is closed, and could not go by a seal that says so.
     unsealed_close_at: Option<Time>,
     missed_seals: MissedSeals,
@@ -176,6 +178,7 @@ impl Peer {
             filling: Filling::default(),
             amendments_timer: ReportTimer::default(),
             job_texts: Default::default(),
+            offering: Default::default(),
             unsealed_close_at: None,
             missed_seals: MissedSeals::default(),
             log_gaps: LogGaps::default(),
@@ -263,6 +266,7 @@ impl Peer {
                 self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
             }
             Event::Read(number) => self.begin_read(number),
+            Event::Offer(offer) => self.on_own_offer(offer),
             Event::Claimed => self.anchoring.on_claimed(),
             Event::Leave if self.life == Life::Running => {
                 let owed = if self.trains { usize::MAX } else { 0 };
@@ -422,6 +426,7 @@ impl Peer {
             self.cx.is_capped && self.cx.charter.speaks_3003() && self.round.as_ref().is_some_and(has_relief);
         self.pass_amendments_on();
         self.ask_for_job_texts();
+        self.pass_offers_on();
         if self.life == Life::Running {
             self.assure();
         }

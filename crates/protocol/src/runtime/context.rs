@@ -22,6 +22,7 @@ use crate::types::ids::{Contact, InvitationId, PeerId, RoundId};
 use crate::types::keys::{Passes, Signer};
 use crate::types::payload::Payload;
 use crate::types::roster::PeerInfo;
+use crate::types::seal::Offers;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{PATIENCE, SILENCE, work_patience};
 use crate::wire::action::{Action, JobId, Work};
@@ -88,6 +89,8 @@ pub(crate) struct Context {
     pub anchors: AnchorLog,
     /// Which of the voters have given up their places.
     pub resignations: Resignations,
+    /// What this peer's trainer and its followers offer as the run's reference.
+    pub offers: Offers,
     pub witnesses: Witnesses,
     pub confirmations: Confirmations,
     pub detours: Detours,
@@ -130,6 +133,7 @@ impl Context {
             strangers: Strangers::default(),
             anchors: AnchorLog::new(&start.charter, start.organiser),
             resignations: Resignations::default(),
+            offers: Offers::default(),
             witnesses: Witnesses::default(),
             confirmations: Confirmations::default(),
             detours: Detours::default(),

@@ -10,7 +10,7 @@ use super::start::StoredState;
 use crate::types::contribution::{Computed, Contribution};
 use crate::types::ids::{Contact, Epoch, PeerId};
 use crate::types::payload::Payload;
-use crate::types::seal::UncheckedSeal;
+use crate::types::seal::{Reference, UncheckedSeal};
 
 /// Something that happened outside the protocol.
 #[derive(Debug)]
@@ -96,11 +96,24 @@ pub enum Event {
     },
     /// The user asks what has been saved. Each question has a higher number. See [`Peer::last_read`](crate::Peer::last_read).
     Read(u64),
+    /// The trainer offers a reference for the run. See [`Peer::chosen_reference`](crate::Peer::chosen_reference).
+    Offer(TrainersOffer),
     /// The user has given the running peer the word of [`is_claimed`](crate::Start::is_claimed).
     Claimed,
     /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
     /// answers with [`Stop`](crate::Action::Stop).
     Leave,
+}
+
+/// See [`Event::Offer`].
+#[derive(Clone, Debug, Default)]
+pub struct TrainersOffer {
+    /// Each has a higher one, and replaces the last.
+    pub number: u64,
+    /// The [edition](crate::Proposal::edition) that it is for.
+    pub edition: usize,
+    /// It may lack any part.
+    pub reference: Reference,
 }
 
 /// See [`Event::Space`].

@@ -8,6 +8,7 @@ mod course;
 mod foldable;
 mod leases;
 mod packed;
+mod reference;
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -25,6 +26,7 @@ pub use self::leases::Leases;
 pub(crate) use self::leases::{LeaseTerms, SetLeases, seats_by_key};
 use self::packed::Changes;
 pub use self::packed::{PackedProposal, PackedSeal};
+pub use self::reference::{Offers, Reference, ReferenceText};
 use super::bounded;
 use super::branch::{Checkpoint, Lineage, Rank};
 use super::charter::{AmendmentError, Charter, Halt, Staleness};
@@ -109,6 +111,8 @@ pub struct Eras {
     pub course: Course,
     /// The rows that are unused, from version 3003 on, if the data set is gone through in passes.
     pub leases: Option<Leases>,
+    /// What trainers compare themselves with, from version 3004 on.
+    pub reference: Reference,
 }
 
 /// The end of a seal as it is stored and signed. The first two variants are how earlier releases encode optional eras.
@@ -118,6 +122,7 @@ enum StoredEras {
     Orders([u64; 2]),
     WithCourse([u64; 2], Course),
     WithLeases([u64; 2], Course, Leases),
+    WithReference([u64; 2], Course, Option<Leases>, Reference),
 }
 
 impl From<StoredEras> for Eras {
@@ -125,17 +130,21 @@ impl From<StoredEras> for Eras {
         match stored {
             StoredEras::Nothing => Self::default(),
             StoredEras::Orders([order, rollback]) => Self { order, rollback, ..Self::default() },
-            StoredEras::WithCourse([order, rollback], course) => Self { order, rollback, course, leases: None },
+            StoredEras::WithCourse([order, rollback], course) => Self { order, rollback, course, ..Self::default() },
             StoredEras::WithLeases([order, rollback], course, leases) => {
-                Self { order, rollback, course, leases: Some(leases) }
+                Self { order, rollback, course, leases: Some(leases), ..Self::default() }
+            }
+            StoredEras::WithReference([order, rollback], course, leases, reference) => {
+                Self { order, rollback, course, leases, reference }
             }
         }
     }
 }
 
 impl From<Eras> for StoredEras {
-    fn from(Eras { order, rollback, course, leases }: Eras) -> Self {
+    fn from(Eras { order, rollback, course, leases, reference }: Eras) -> Self {
         match ([order, rollback], leases) {
+            (eras, leases) if !reference.is_empty() => Self::WithReference(eras, course, leases, reference),
             (eras, Some(leases)) => Self::WithLeases(eras, course, leases),
             (eras, None) if course != Course::default() => Self::WithCourse(eras, course),
             ([0, 0], None) => Self::Nothing,
@@ -217,9 +226,12 @@ impl UncheckedProposal {
         (self.0.body.epoch, self.0.body.parent)
     }
 
-    /// The oldest format of a folder that can hold it. Weights and courses came with 5, and leases with 8.
+    /// The oldest format of a folder that can hold it. Weights and courses came with 5, leases with 8, and a reference with 9.
     pub fn folder_format(&self) -> u32 {
-        let Body { update, eras: Eras { course, leases, .. }, .. } = &self.0.body;
+        let Body { update, eras: Eras { course, leases, reference, .. }, .. } = &self.0.body;
+        if !reference.is_empty() {
+            return 9;
+        }
         if leases.is_some() {
             return course.amendments().folder_format().max(8);
         }
@@ -253,6 +265,7 @@ impl UncheckedProposal {
         let leases = body.eras.leases.as_ref();
         if leases.map(Leases::terms) != LeaseTerms::in_seal(charter, course, body.closed)
             || leases.is_some_and(|leases| !leases.are_well_formed(&body.roster))
+            || !body.eras.reference.is_empty() && settings.version < 3004
         {
             return Err(SealError::Malformed);
         }
@@ -301,6 +314,26 @@ impl Proposal {
     /// The amendments in its history.
     pub fn course(&self) -> &Course {
         &self.eras.course
+    }
+
+    /// See [`Course::edition`].
+    pub fn edition(&self) -> usize {
+        self.course().edition(self.closed)
+    }
+
+    /// The reference of a child with this edition and update, whose proposer has chosen these offers.
+    pub(crate) fn next_reference(&self, edition: usize, update: Option<&Update>, offers: &Offers) -> Reference {
+        if edition == self.edition() {
+            self.eras.reference.or(&offers.sealed_with(update))
+        } else {
+            Reference::default()
+        }
+    }
+
+    fn has_next_reference(&self, parent: &Proposal) -> bool {
+        let (own, before) = (&self.eras.reference, &parent.eras.reference);
+        own.is_empty() && before.is_empty()
+            || if self.edition() == parent.edition() { own.includes(before) } else { own.is_empty() }
     }
 
     /// Why no update may follow it, if none may.
@@ -427,6 +460,7 @@ impl Proposal {
             && self.ancestry == parent.next_ancestry()
             && self.course().follows(parent.course(), self.epoch, self.closed)
             && self.has_next_leases(parent)
+            && self.has_next_reference(parent)
             && (self.update.is_none() || parent.halt().is_none());
         if follows && counts && decided { Ok(()) } else { Err(SealError::BrokenChain) }
     }

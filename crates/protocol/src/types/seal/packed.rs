@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::{
-    Ancestry, Ballot, Body, Course, Leases, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update,
+    Ancestry, Ballot, Body, Course, Leases, Proposal, Reference, Seal, SealError, UncheckedProposal, UncheckedSeal,
+    Update,
 };
 use crate::types::bounded;
 use crate::types::branch::Lineage;
@@ -68,7 +69,7 @@ pub(super) struct Changes {
     inherits: bool,
     /// Whether its course is the parent's, and so is not sent.
     keeps_course: bool,
-    /// With no roster and no contributions, and without leases that follow from the parent's.
+    /// With no roster and no contributions, and without leases that follow from the parent's, or a reference that is the parent's.
     rest: Body,
     #[serde(deserialize_with = "bounded::list::<MAX_EDITS, _, _, _>")]
     edits: Vec<Edit>,
@@ -146,6 +147,9 @@ impl Changes {
         if let Some(leases) = rest.eras.leases.as_mut().filter(|_| parent.is_some_and(|it| body.has_next_leases(it))) {
             *leases = leases.left_out();
         }
+        if !body.eras.reference.is_empty() && parent.is_some_and(|it| body.eras.reference == it.eras.reference) {
+            rest.eras.reference = Reference::left_out();
+        }
         let edits = edits(members(parent), &body.roster.0);
         Self { needs_parent: parent.is_some(), inherits, keeps_course, rest, edits, groups, lines, stretches }
     }
@@ -170,6 +174,9 @@ impl Changes {
         }
         if self.keeps_course {
             body.eras.course = parent?.course().clone();
+        }
+        if body.eras.reference == Reference::left_out() {
+            body.eras.reference = parent?.eras.reference.clone();
         }
         let (mut lines, mut stretches, mut ends) = (&self.lines[..], &self.stretches[..], ends(parent));
         let mut contribution = |line: &Line| {

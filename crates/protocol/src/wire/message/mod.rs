@@ -23,7 +23,7 @@ use crate::types::anchor::{Anchor, AnchorId, Warrant};
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, Rank};
 use crate::types::ids::{PeerId, RoundId};
-use crate::types::seal::UncheckedSeal;
+use crate::types::seal::{Offers, Reference, UncheckedSeal};
 
 /// The most bytes in an encoded message, without its payload.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
@@ -90,6 +90,10 @@ pub enum Message {
     MissedSeal(UncheckedSeal),
     /// Asks the receiver to [introduce](crate::Action::Introduce) the sender to this peer, which it cannot dial.
     Introduce(PeerId),
+    /// To a leader, from version 3004: what the sender and its followers offer as the run's reference in this round.
+    Offers(RoundId, Box<Offers>),
+    /// What the proposer has chosen, now that it has heard of the offers with this hash.
+    Choice(Hash, Box<Reference>),
 }
 
 /// Which of a connection's two queues a message waits in.

@@ -1,0 +1,109 @@
+"""Holds one loss function to the run's: the organiser's, or else that of the first trainer whose work was sealed."""
+
+import json
+import warnings
+from typing import NamedTuple
+
+from ..errors import LossError
+from ..peer.reference import Part, RunsReference
+from . import reference, setup
+from .examples import Examples
+from .experiments import Terms
+from .probe import Probe
+from .setup import Setup
+
+_ORGANISERS, _RUNS = "the organiser's", "the run's"
+_WAY_OUT = (
+    "The run goes by the first trainer whose work was sealed. If that one was wrong, or the loss is meant to change, "
+    "the organiser can have it begin anew with `swarmstep amend --loss-tolerance`"
+)
+
+
+class _Matched(NamedTuple):
+    """Figures that the function has given."""
+
+    edition: int | None = None
+    text: str | None = None
+    count_factor: float = 1.0
+
+
+class Agreement:
+    """What a loss function has been compared with, and what that has shown of its count."""
+
+    def __init__(self, runs: RunsReference, fingerprint: str | None, shares_rows: bool) -> None:
+        self._runs, self._shares_rows = runs, shares_rows
+        self.organisers: reference.Reference | None = json.loads(fingerprint).get("loss") if fingerprint else None
+        self.is_vouched_for = False
+        """Whether it has given the organiser's figures."""
+        self._setup: Setup | None = None
+        self._count_factor = 1.0
+        self._matched = _Matched()
+        self._standing: object = None
+
+    @property
+    def is_outdated(self) -> bool:
+        return self._standing != self._runs.standing()
+
+    def count_factor(self, others_weight_per_sample: float | None) -> float:
+        """A run with no reference has only its seals to show that others count tokens, where rows were guessed here."""
+        is_unsure = self._runs.edition is None and not self.is_vouched_for
+        if is_unsure and self._setup and self._setup["is_count_guessed"] and self._setup["counts_rows"]:
+            return others_weight_per_sample or self._count_factor
+        return self._count_factor
+
+    def meet_organisers(self, probe: Probe, examples: Examples, size: int, terms: Terms) -> None:
+        """Comes before any other call of the function. Raises `LossError` if the fingerprint has another loss."""
+        self._setup = setup.measure(probe, examples, terms.batch_size or min(size, 2))
+        if (theirs := self.organisers) is None:
+            return
+        reference.compare_layers(theirs, self._setup, probe.objective.model, _ORGANISERS)
+        if self._shares_rows and (factor := reference.compare(theirs, probe, terms, _ORGANISERS)):
+            self.is_vouched_for, self._count_factor = True, factor
+        elif "setup" in theirs:
+            self._count_factor = setup.count_factor(self._setup, theirs["setup"], _ORGANISERS)
+
+    def meet_others(self, probe: Probe, examples: Examples, size: int, terms: Terms) -> None:
+        """For what the fingerprint does not say. Comes after the experiments, so that only a sound loss is offered."""
+        if self._setup is None:
+            self.meet_organisers(probe, examples, size, terms)
+        try:
+            self._meet_others(probe, examples, terms.batch_size or min(size, 2), terms)
+        except LossError as error:
+            raise LossError(f"{error}. {_WAY_OUT}") from None
+        self._standing = self._runs.standing()
+
+    def _meet_others(self, probe: Probe, examples: Examples, size: int, terms: Terms) -> None:
+        assert self._setup is not None
+        ours, factor = self._setup, self._count_factor
+        has_organisers_setup = self.organisers is not None and "setup" in self.organisers
+        scaled = ours | {"count_per_row": factor * (ours["count_per_row"] or 0), "counts_rows": False}
+        offer = json.dumps(ours if factor == 1 else scaled)
+        runs_setup = None if has_organisers_setup else self._runs.settle(Part.SETUP, lambda: offer)
+        if runs_setup is not None:
+            setup.compare_layers(ours, theirs := json.loads(runs_setup), _RUNS)
+            factor = factor if self.is_vouched_for else setup.count_factor(ours, theirs, _RUNS)
+
+        def describe() -> str | None:
+            if self._matched.edition != self._runs.edition or self._matched.text is None:
+                self._matched = _Matched(self._runs.edition, _described(probe, examples, size, factor), factor)
+            return self._matched.text
+
+        is_open = self._shares_rows and not self.is_vouched_for
+        if is_open and (runs_loss := self._runs.settle(Part.LOSS, describe)) is not None:
+            if runs_loss != self._matched.text:
+                found = reference.compare(json.loads(runs_loss), probe, terms, _RUNS)
+                self._matched = _Matched(self._runs.edition, runs_loss, found or factor)
+            factor = self._matched.count_factor
+        self._count_factor = factor
+
+
+def _described(probe: Probe, examples: Examples, size: int, count_factor: float) -> str | None:
+    try:
+        described = reference.describe_trainers(probe, examples, size, count_factor)
+    except (LossError, ValueError, RuntimeError) as error:
+        # The function has passed on the run's own weights, so this is no cause to refuse it.
+        warnings.warn(
+            f"others' losses cannot be compared with this one, as it fails on made-up weights: {error}", stacklevel=2
+        )
+        return None
+    return json.dumps(described, separators=(",", ":"))

@@ -1,0 +1,103 @@
+"""What all trainers must have alike, even those with rows of their own: dropout, layers' modes and the count's unit."""
+
+from contextlib import suppress
+from typing import TypedDict
+
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.modules.dropout import _DropoutNd
+
+from ..errors import LossError
+from .examples import Examples
+from .objective import at_first_epoch
+from .probe import Probe, Void, new_seed
+
+BATCHES = 4
+MOST_COUNT_RATIO = 2.0
+"""Peers whose counts for each row differ by more are taken to count different things."""
+
+
+class Setup(TypedDict):
+    dropouts: list[float]
+    modes: dict[str, str]
+    """For each kind of layer whose mode matters, a letter for each layer: `t` in training mode, and `e` out of it."""
+    count_per_row: float | None
+    counts_rows: bool
+    """Whether the count is a plain number, and that of the rows. A sum over a mask may be so by chance."""
+    is_count_guessed: bool
+
+
+def measure(probe: Probe, examples: Examples, size: int) -> Setup:
+    """After a few calls, since the loss function may set the modes."""
+    counts: list[float] = []
+    counts_rows, objective = True, probe.objective
+    for _ in range(BATCHES):
+        rows = examples.pick(size)
+        with at_first_epoch(), suppress(Void), probe.batch(new_seed()):
+            counts.append(probe.read(mean := objective.forward(probe.collate(rows))).count)
+            counts_rows &= mean is not None and not isinstance(mean.count, Tensor) and mean.count == size
+    return Setup(
+        dropouts=dropouts(objective.model),
+        modes={
+            kind: "".join("t" if it.training else "e" for it in layers)
+            for kind, layers in layers_with_modes(objective.model).items()
+        },
+        count_per_row=sum(counts) / size / len(counts) if any(counts) else None,
+        counts_rows=counts_rows,
+        is_count_guessed=objective.is_count_guessed,
+    )
+
+
+def dropouts(model: nn.Module) -> list[float]:
+    return sorted({it.p for it in model.modules() if isinstance(it, _DropoutNd) and it.p})
+
+
+def layers_with_modes(model: nn.Module) -> dict[str, list[nn.Module]]:
+    return {
+        "norm": [it for it in model.modules() if isinstance(it, _NormBase) and it.track_running_stats],
+        "dropout": [it for it in model.modules() if isinstance(it, _DropoutNd) and it.p],
+    }
+
+
+def compare_dropouts(ours: list[float], theirs: list[float], whose: str) -> None:
+    if ours != theirs:
+        raise LossError(
+            f"this is not {whose} loss: the model's dropout rates are {ours}, and must be {theirs}. Build it with "
+            "the organiser's config"
+        )
+
+
+def other_mode(kind: str, is_held_here: bool, whose: str) -> LossError:
+    where = "here, and not in" if is_held_here else "not here, but in"
+    return LossError(
+        f"this is not {whose} loss: some {kind} layers are out of training mode, {where} {whose}. All peers must agree "
+        "on that, so set the layers' modes in the loss function"
+    )
+
+
+def compare_layers(ours: Setup, theirs: Setup, whose: str) -> None:
+    """Raises `LossError` if they differ."""
+    compare_dropouts(ours["dropouts"], theirs["dropouts"], whose)
+    for kind, own in ours["modes"].items():
+        due = theirs["modes"][kind]
+        # Another kernel may do without some dropout layers, and then layers cannot be paired.
+        if (own != due) if len(own) == len(due) else (("e" in own) != ("e" in due)):
+            raise other_mode(kind, own.count("e") >= due.count("e"), whose)
+
+
+def count_factor(ours: Setup, theirs: Setup, whose: str) -> float:
+    """What brings this trainer's count to the run's unit. Raises `LossError` if both have stated other units.
+
+    Rows may be of any length, so only a count of rows can be told from the others.
+    """
+    own, due = ours["count_per_row"], theirs["count_per_row"]
+    if not own or not due or ours["counts_rows"] == theirs["counts_rows"]:
+        return 1.0
+    if max(own, due) <= MOST_COUNT_RATIO * min(own, due):
+        return 1.0
+    if ours["is_count_guessed"] or theirs["is_count_guessed"]:
+        return due / own
+    raise LossError(
+        f"this is not {whose} loss: it counts {own:.3g} for each row, and {whose} about {due:.3g}, so its batches "
+        "would have the wrong weight. Every peer must count the same thing: rows, or else tokens"
+    )
