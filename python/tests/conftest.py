@@ -35,3 +35,9 @@ def office(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Office]:
     with ExitStack() as cleanup:
         yield Office(tmp_path, cleanup)
     faulthandler.cancel_dump_traceback_later()
+
+
+@pytest.fixture
+def an_older_run(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Trainers find no reference, as in a run from before version 3004. `init` cannot make one."""
+    monkeypatch.setattr("swarmstep.peer.reference.RunsReference.follow", lambda *_: None)

@@ -141,7 +141,8 @@ def is_refused(peer, data):
     return False
 
 
-def test_without_a_fingerprint_one_volunteer_with_other_rows_is_refused_and_gets_nobody_else_refused(office):
+@pytest.mark.usefixtures("an_older_run")
+def test_in_an_older_run_one_volunteer_with_other_rows_is_refused_and_gets_nobody_else_refused(office):
     """The first peer has no data, and no volunteer can be dialled. The wrong one comes first, on two machines."""
     office.init(1, rows=ROWS)
     first, wrong = office.first(), TOKENS[SHUFFLED]
@@ -203,6 +204,7 @@ def test_digests_differ_only_if_they_are_of_one_kind_of_data(ours, theirs, verdi
     assert trainers.agree(ours, theirs) is trainers.agree(theirs, ours) is verdict
 
 
+@pytest.mark.usefixtures("an_older_run")
 def test_the_longest_digest_fits_the_wire_and_reaches_another_peer(office):
     office.init(1, rows=ROWS)
     data = [{f"{key:é<6}": it.numpy() * key for key in range(1, 9)} for it in IMAGES]
@@ -244,6 +246,7 @@ def test_floats_in_another_order_differ_though_that_gives_their_sketch_another_e
     assert trainers.agree(ours, theirs) is False
 
 
+@pytest.mark.usefixtures("an_older_run")
 def test_rows_that_cannot_be_compared_bring_a_warning(office):
     office.init(1, rows=ROWS)
     ours, theirs = ([f"{prompt} yes/no {row * 7919}" for row in range(ROWS)] for prompt in ("Say", "Never say"))

@@ -256,30 +256,6 @@ def test_a_batch_whose_rows_a_trainer_has_hidden_is_refused(office, programs):
         programs.trainer(Halving).train()
 
 
-def test_hooks_that_may_change_gradients_bring_a_warning_and_others_none(office, programs):
-    class Masking(Module):
-        def on_after_backward(self):
-            assert all(it.grad is None for it in self.parameters())
-
-    class Scaling(transformers.TrainerCallback):
-        def on_pre_optimizer_step(self, *_, **__):
-            pass
-
-    def said(trainer, train):
-        with warnings.catch_warnings(record=True) as caught:
-            warnings.simplefilter("always")
-            train(trainer)
-        trainer.swarm.close()
-        return [str(it.message).split()[0] for it in caught if "no gradients" in str(it.message)]
-
-    begin(office)
-    for kind, due in {Masking: ["Masking.on_after_backward"], Module: []}.items():
-        module = kind(Job(office, 0))
-        assert said(programs.lightning(max_steps=1), lambda it, of=module: it.fit(of, DataLoader(DATA, BATCH))) == due
-    for callbacks, due in [([Scaling()], ["Scaling.on_pre_optimizer_step"]), ([], [])]:
-        assert said(programs.trainer(settings={"max_steps": 1}, callbacks=callbacks), Trainer.train) == due
-
-
 def test_clipping_that_the_run_does_not_share_brings_a_warning(office, programs):
     begin(office)
     with pytest.warns(UserWarning, match="clips each epoch's mean at 1"):

@@ -88,6 +88,7 @@ class Feed:
     def learn(self, drawn: Drawn, batch: object, step: Step, is_scaled: bool) -> torch.Tensor | None:
         """Hands in the batch. `is_scaled` says that the framework would have scaled the loss for float16."""
         self._step = step
+        self._swarm.shown_gradient.take_back(is_step=False)
         if self._learner is None and not self._swarm.ended:
             with self._swarm._reference.withdrawn_if_refused():
                 self._learner = self._find_count(_FIRST_LOSS_SCALE if is_scaled else 1.0)

@@ -12,8 +12,12 @@ from torch import nn
 from .. import _core
 from ..errors import ModelMismatchError
 from ..peer.member import Invitation, Settings
+from ..peer.records import Run
 from ..training.distributed import DistributedOptimizer
+from ..training.feeds import Drawn
+from ..training.objective import Mean
 from ..training.optimizer import Optimizer
+from .shown_gradient import ShownGradient
 
 
 class FrameworkOptimizer(Optimizer):
@@ -25,7 +29,17 @@ class FrameworkOptimizer(Optimizer):
 
     def step(self, closure: Callable[[], Any] | None = None) -> Any:
         with torch.enable_grad():
-            return None if closure is None else closure()
+            loss = None if closure is None else closure()
+        self.shown_gradient.take_back(is_step=True)
+        return loss
+
+    def _check(self, run: Run) -> None:
+        super()._check(run)
+        self.shown_gradient = ShownGradient(self._model.named_parameters())
+
+    def _finish(self, drawn: Drawn, mean: Mean | None, scale: float) -> bool:
+        self.shown_gradient.keep(scale)
+        return super()._finish(drawn, mean, scale)
 
     @property
     def epoch(self) -> int:

@@ -17,8 +17,6 @@ from .feed import Collated, Feed, Look, with_its_keys
 from .joining import FrameworkOptimizer, Joiner, RunsSchedule
 from .loaders import plain_pass
 
-_GRADIENT_HOOKS = ("on_after_backward", "on_before_optimizer_step", "configure_gradient_clipping")
-
 
 class Trainer(lightning.Trainer):
     """Takes `lightning.Trainer`'s arguments, and those that docs/frameworks.md lists."""
@@ -69,7 +67,6 @@ class _Peer(lightning.Callback):
             raise LossError("swarmstep runs the backward pass: delete the module's own, and change the loss instead")
         if "dataloader_iter" in inspect.signature(pl_module.training_step).parameters:
             raise DataSetError("the swarm must know each batch's rows: have training_step take a batch")
-        replaced.tell_of_gradient_hooks([pl_module, *trainer.callbacks], _GRADIENT_HOOKS, "lightning")
         # A share of 1.0 is all of them, and a count of 1 is not.
         if trainer.overfit_batches and str(trainer.overfit_batches) != "1.0":
             raise DataSetError("the swarm chooses new rows for each pass, so leave overfit_batches out")
@@ -94,7 +91,7 @@ class _Peer(lightning.Callback):
         return self._feed
 
     def _learn(self, trainer: Any, batch: Any, *index: int) -> Any:
-        """Hands in the batch. Lightning gets the module's output, with a loss whose backward pass reaches nothing."""
+        """Hands in the batch. Lightning gets the module's output, whose backward pass shows the gradient."""
         outputs = []
 
         def step(collated: Collated) -> tuple[Any, Any]:
@@ -112,8 +109,14 @@ class _Peer(lightning.Callback):
             # The run has ended. On several ranks Lightning would refuse `None`.
             return torch.zeros((), device=trainer.strategy.root_device, requires_grad=True)
         if isinstance(output := outputs[-1], Mapping):
-            return {**output, "loss": output["loss"].detach().requires_grad_()}
-        return None if output is None else output.detach().requires_grad_()
+            return {**output, "loss": self._stand_in_for(output["loss"])}
+        return None if output is None else self._stand_in_for(output)
+
+    def _stand_in_for(self, loss: Any) -> Any:
+        (stand_in := loss.detach().requires_grad_()).register_hook(
+            lambda _: self._joiner.optimizer.shown_gradient.show()
+        )
+        return stand_in
 
     def _use_runs_optimizer(self, trainer: Any) -> None:
         swarm = self._joiner.optimizer

@@ -1,7 +1,5 @@
-"""Refuses a program that would learn something else without its own optimizer, and warns of hooks on gradients."""
+"""Refuses a program that would learn something else without its own optimizer."""
 
-import warnings
-from collections.abc import Iterable, Sequence
 from typing import Any
 
 import torch
@@ -59,15 +57,3 @@ def is_users(owner: object, method: str, framework: str) -> bool:
     """Whether the object, or any of its classes outside the framework's package and this one, defines the method."""
     classes = [it for it in type(owner).__mro__ if it.__module__.partition(".")[0] not in (framework, "swarmstep")]
     return any(method in vars(it) for it in [owner, *classes])
-
-
-def tell_of_gradient_hooks(owners: Iterable[object], hooks: Sequence[str], framework: str) -> None:
-    """A hook that passes over parameters with no gradient would otherwise do nothing, in silence."""
-    for owner in owners:
-        for hook in hooks:
-            if is_users(owner, hook, framework):
-                warnings.warn(
-                    f"{type(owner).__name__}.{hook} finds no gradients, since the swarm runs the backward pass and "
-                    "takes them at once: if it changes gradients, change the loss instead",
-                    stacklevel=2,
-                )

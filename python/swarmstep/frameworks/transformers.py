@@ -54,7 +54,6 @@ class Trainer(transformers.Trainer):
             )
         if self.is_fsdp_enabled or self.is_deepspeed_enabled:
             raise ModelMismatchError("a peer needs whole parameters: leave FSDP and DeepSpeed out, and use torchrun")
-        replaced.tell_of_gradient_hooks(self.callback_handler.callbacks, ["on_pre_optimizer_step"], "transformers")
         if self.accelerator.scaler is not None:
             # The swarm scales the loss itself.
             self.accelerator.scaler = torch.amp.GradScaler(enabled=False)
@@ -118,7 +117,10 @@ class Trainer(transformers.Trainer):
         return self.swarm.last_rate
 
     def _get_grad_norm(self, *_: Any, **__: Any) -> None:
-        """The model has no gradients between batches, so the log would show a norm of 0."""
+        """The model has only the last batch's gradient, whose norm is not the step's."""
+
+    def _clip_grad_norm(self, *_: Any, **__: Any) -> None:
+        """The run clips in its own way."""
 
     def training_step(self, model: Any, inputs: Any, num_items_in_batch: Any = None) -> torch.Tensor:
         """Hands in the batch. Gives its share of the step's mean loss, for the log, which passes over NaN."""
@@ -132,6 +134,7 @@ class Trainer(transformers.Trainer):
             mean = self._feed.learn(drawn, inputs, step, is_scaled=self.accelerator.scaler is not None)
         finally:
             self.args.gradient_accumulation_steps, self.current_gradient_accumulation_steps = before, batches
+        self.swarm.shown_gradient.show()
         return (
             torch.full((), math.nan, device=self.args.device) if mean is None else mean.to(self.args.device) / batches
         )

@@ -1,5 +1,6 @@
 """Rows to experiment on, and among them the odd ones: a wrong count may show only on a rare short row."""
 
+import copy
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
@@ -58,6 +59,26 @@ def _odd_among(source: Source, numbers: Sequence[int], most_s: float) -> list[in
 def sizes(batch: object) -> list[int]:
     """The lengths of all its tensors' axes."""
     return [size for it in _arrays(batch) for size in it.shape]
+
+
+def some_rows(batch: Any, count: int, places: list[int]) -> Any:
+    """A batch of some of the `count` rows in this one. Raises `TypeError` unless each of its parts has one for each."""
+    if isinstance(batch, torch.Tensor | np.ndarray) and batch.shape[:1] == (count,):
+        return batch[places]
+    if isinstance(batch, Mapping):
+        parts: Any = copy.copy(batch)
+        parts.update({key: some_rows(it, count, places) for key, it in batch.items()})
+        return parts
+    if isinstance(batch, list | tuple) and len(batch) == count and not any(True for _ in _arrays(batch)):
+        return [batch[at] for at in places]
+    if isinstance(batch, list | tuple):
+        parts = [some_rows(it, count, places) for it in batch]
+        return getattr(batch, "_make", type(batch))(parts)
+    if batch is None or isinstance(batch, bool):
+        return batch
+    if isinstance(batch, int) and batch == count:
+        return len(places)
+    raise TypeError("the batch has a part that is not by rows")
 
 
 def sum_of(batch: object) -> float:

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import LossError
-from .examples import Examples, sizes
+from .examples import Examples, sizes, some_rows
 from .probe import Gradient, Probe, Reading, TooLarge, Void, eager, new_seed, without_dropout
 
 TOLERANCE = 0.005
@@ -188,6 +188,8 @@ class Experiments:
         """
         if self.probe.gradient(batches[0], new_seed()).total == first.total:
             return False
+        if self._differs_on_fixed_masks([*batches[0], *batches[1]], tolerance):
+            return False
 
         def swaps(count: int) -> Iterator[tuple[Gradient, Gradient]]:
             for seed in (new_seed() for _ in range(count)):
@@ -203,6 +205,19 @@ class Experiments:
             changes += [_dot(it, direction) / (norm(direction) or 1.0) for _, it in swaps(seeds)]
             if len(changes) < 2 or np.mean(changes) - deviations * np.std(changes) / len(changes) ** 0.5 <= allowed:
                 return True
+        return False
+
+    def _differs_on_fixed_masks(self, rows: Rows, tolerance: float) -> bool:
+        """Noise from `collate` cancels exactly if one batch is cut up. That shows a wrong count that an average hides."""
+        with self.probe.seeded(new_seed()):
+            whole = self.probe.collate(rows)
+        probe = self.probe.anew(lambda places: some_rows(whole, len(rows), list(places)))
+        a, b, c, d = (it.tolist() for it in np.array_split(range(len(rows)), 4))
+        # Not every batch can be cut up, and not every loss takes the pieces.
+        with suppress(Void, TypeError, ValueError, LookupError, RuntimeError):
+            ab, cd, ad, cb, again = (probe.gradient(it, new_seed()) for it in (a + b, c + d, a + d, c + b, a + b))
+            off = distance(_add(ab.gradient, cd.gradient), _add(ad.gradient, cb.gradient))
+            return again.total == ab.total and off > tolerance
         return False
 
     def _scale(self, rows: Rows, seed: int, first: Gradient, tolerance: float) -> None:

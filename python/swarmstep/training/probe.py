@@ -59,7 +59,8 @@ class Probe:
     """Use it in a `with`. Batches may change the `moving` tensors, which are put back after each."""
 
     def __init__(self, objective: Objective, source: Source, moving: Iterable[Slot], size: float = math.inf) -> None:
-        self.objective, self.source, self.collate = objective, source, source.collate
+        self.objective, self.source = objective, source
+        self.collate: Callable[[Sequence[Any]], Any] = source.collate
         self.size = size
         """The rows in the trainer's own batches."""
         self._kept = [(slot, slot.tensor, slot.tensor.detach().clone()) for slot in moving]
@@ -74,9 +75,11 @@ class Probe:
     def __exit__(self, *_: object) -> None:
         experimenting.reset(self._token)
 
-    def anew(self) -> "Probe":
-        """One that puts the moving tensors back as they are now."""
-        return Probe(self.objective, self.source, [slot for slot, _, _ in self._kept], self.size)
+    def anew(self, collate: Callable[[Sequence[Any]], Any] | None = None) -> "Probe":
+        """One that puts the moving tensors back as they are now, and may make its batches otherwise."""
+        probe = Probe(self.objective, self.source, [slot for slot, _, _ in self._kept], self.size)
+        probe.collate = collate or probe.collate
+        return probe
 
     def value(self, rows: Sequence[Any], seed: int) -> Reading:
         """With no gradient."""
