@@ -59,6 +59,8 @@ forecasting loop, whose target is another row of its series.
 
 ### Without a fingerprint
 
+From version 3004 [the first trainer's fingerprint is the run's](one-reference.md). This is what earlier runs do.
+
 Trainers exchange signed digests of up to 1.4 kB (`crates/node/src/net/row_digests.rs`). They go beside the protocol, so no round waits for one, and any peer passes them on, since two trainers behind routers have no link.
 A digest covers at most 65,536 rows. Nobody has asked for this check, so it must not cost a pass over a large file at each start.
 

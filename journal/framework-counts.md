@@ -38,6 +38,6 @@ label smoothing, NEFTune, checkpointing, packed rows and batches of one. Under L
 
 ## What is left
 
-- With `batch_size`, or a `loss_tolerance` of 1 or more, no experiment tests the count. The first proposal is then believed, and divisors are left out, since they may be constants.
-- A `compute_loss` that multiplies by the number of ranks expects all ranks' count. No experiment shows a constant factor in a run with no reference, so the connector looks for that one in the graph.
-- A hook that edits gradients finds none. It cannot be told from one that only logs them, so it gets a warning and no refusal.
+- With a `loss_tolerance` of 1 or more, no experiment tests the count, and the first proposal is believed. [With `batch_size` one does](bugs/wrong-2203-guessed-count-never-tested.md).
+- A `compute_loss` that multiplies by the number of ranks expects all ranks' count. No experiment shows a constant factor in a run's first trainer, so the connector looks for that one in the graph.
+- A hook that edited gradients found none, and got only a warning. [It is refused since](bugs/wrong-2202-gradient-edits-had-no-effect.md).

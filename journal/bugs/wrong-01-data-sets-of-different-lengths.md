@@ -1,6 +1,6 @@
 # WRONG 1: data sets of different lengths are accepted, and rows count twice
 
-**Fixed.** Every row that is drawn is checked against the run's fingerprint, and without one trainers compare with each other. [checking-rows](../checking-rows.md) has that design. The rest of this page is about the first fingerprint, which runs that have begun still use.
+**Fixed.** Every row that is drawn is checked against the run's fingerprint, and without one [against the first trainer's](../one-reference.md). [checking-rows](../checking-rows.md) has that design. The rest of this page is about the first fingerprint, which runs that have begun still use.
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 
 ## The fix
 
-A volunteer who still divides by N is refused if the run has the organiser's reference: see the case named WRONG 643 of `test_a_faulty_loss_is_refused_before_any_wrong_update`, in `python/tests/test_losses.py`. Without a reference that is [a limit](../../docs/limits.md#other-limits).
+A volunteer who still divides by N is refused if the run has the organiser's reference: see the case named WRONG 643 of `test_a_faulty_loss_is_refused_before_any_wrong_update`, in `python/tests/test_losses.py`. Without that, [the first trainer's](../one-reference.md) takes its place.
 
 The rest of this page is about the code at c82c81d5, which has been deleted.
 

@@ -125,6 +125,22 @@ def with_losses_that_are_refused_first(job):
     return optimizer
 
 
+def with_one_rank_that_differs(job):
+    """Rank 1 has its rows in another order, and then another loss. Neither brings a batch to the swarm."""
+
+    def scaled(model, rows):
+        mean, count = tokens_loss(model, rows)
+        return mean / (1 + job.rank), count
+
+    optimizer, rows = job.join(), torch.arange(len(TEXT))
+    with pytest.raises(swarmstep.DataSetError, match="another order"):
+        next(optimizer.minimize(tokens_loss, rows.flip(0) if job.rank else rows, BATCH))
+    with pytest.raises(swarmstep.LossError, match="not the run's loss"):
+        next(optimizer.minimize(scaled, rows, BATCH))
+    dist.barrier()
+    sys.exit(0)
+
+
 def with_streams(job):
     """Their first batches are the same, and rank 1's is the longer."""
     stream = [*range(BATCH), *range(100 * job.rank + BATCH, 100 * job.rank + BATCH * (7 + job.rank))]
@@ -273,6 +289,11 @@ def test_a_load_that_fails_on_one_rank_raises_on_all(office, monkeypatch):
 def test_streams_end_together_and_a_batch_that_two_ranks_have_counts_once(office, monkeypatch):
     begin(office)
     assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_streams")] == [0, 0]
+
+
+def test_every_rank_is_held_to_rank_0s_rows_and_loss(office, monkeypatch):
+    begin(office)
+    assert [rank.wait(PATIENCE_S) for rank in start(office, monkeypatch, "with_one_rank_that_differs")] == [0, 0]
 
 
 def test_a_sound_job_is_not_refused(office, monkeypatch):

@@ -145,8 +145,8 @@ def with_hidden_count(model, batch):
     return nn.functional.cross_entropy(model(batch[:, :-1]), batch[:, 1:].flatten(), reduction="none").mean()
 
 
-def units_after_fit(programs, loss, epoch, data=TOKENS):  # noqa: F811
-    (trainer := programs.lightning(max_epochs=-1, until_epoch=epoch)).fit(Module(loss), DataLoader(data, 8))
+def units_after_fit(programs, loss, epoch, data=TOKENS, **more):  # noqa: F811
+    (trainer := programs.lightning(max_epochs=-1, until_epoch=epoch, **more)).fit(Module(loss), DataLoader(data, 8))
     with trainer.swarm as swarm:
         return {(it.weight or it.samples) / it.samples for it in swarm.seals()[-1].contributions}
 
@@ -172,3 +172,13 @@ def test_a_guessed_count_is_tested_though_the_batch_size_is_fixed(office, progra
     programs.close()
     units = units_after_fit(programs, lambda *given: (it := masked(*given))[0].sum() / it[1], 1, padded)
     assert min(units) > 1
+
+
+@pytest.mark.usefixtures("an_older_run")
+def test_in_an_older_run_a_guess_of_rows_takes_the_unit_of_the_seals(office, programs):  # noqa: F811
+    office.init(Module(None), rows=ROWS)
+    other = office.first(Module(None))
+    close_an_epoch(other, lambda module, batch: by_tokens(module.net, batch))
+    programs.peer |= {"folder": office.folder / "ben"}
+    joining = {"invitation": office.invite("ben", other.address, vote=False)}
+    assert units_after_fit(programs, with_hidden_count, 2, **joining) == {8}

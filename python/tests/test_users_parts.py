@@ -337,3 +337,28 @@ def test_a_checkpoint_that_lightning_evaluates_is_not_told_as_the_swarms_state(o
             trainer.swarm.report_held_out_loss(1.0)
     trainer.swarm.restore()
     assert trainer.swarm.epoch >= 2
+
+
+def test_restore_lifts_the_refusal_though_the_model_is_the_swarms_state_already(office, programs):
+    begin(office)
+    (trainer := programs.trainer(settings={"max_steps": 1})).train()
+    weight = trainer.model.lm_head.weight.detach()
+    weight.neg_()
+    trainer.swarm.note_checkpoint()
+    weight.neg_()
+    trainer.swarm.restore()
+    assert trainer.swarm.epoch == 0
+
+
+def test_lightning_stops_if_the_run_ends_between_passes(office, programs):
+    class Ending(Module):
+        def on_train_epoch_end(self):
+            assert self.current_epoch < 2, "it goes through empty passes"
+            if not (swarm := self.trainer.swarm).ended:
+                command("amend", "--end", "--dir", office.dir, "--peer", swarm.address, "--yes")
+                wait_until(lambda: swarm.restore() or swarm.ended)
+
+    begin(office)
+    trainer = programs.lightning(max_epochs=-1, limit_train_batches=1)
+    trainer.fit(Ending(Job(office, 0)), DataLoader(DATA, BATCH))
+    assert trainer.swarm.ended

@@ -208,7 +208,7 @@ class Experiments:
         return False
 
     def _differs_on_fixed_masks(self, rows: Rows, tolerance: float) -> bool:
-        """Noise from `collate` cancels exactly if one batch is cut up. That shows a wrong count that an average hides."""
+        """Noise from `collate` cancels exactly if one batch is cut up. That shows what an average may hide."""
         with self.probe.seeded(new_seed()):
             whole = self.probe.collate(rows)
         probe = self.probe.anew(lambda places: some_rows(whole, len(rows), list(places)))

@@ -17,6 +17,7 @@ mod packed;
 mod placement;
 mod plan;
 mod progress;
+mod reference;
 mod roster;
 mod schedule;
 mod seal;

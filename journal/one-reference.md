@@ -1,0 +1,52 @@
+# One loss, one unit and one set of rows
+
+## The problem
+
+A fingerprint is optional, and most runs have none. Independent tests by models showed what then counted: rows in another order (updates up to 44% off), another loss (104%),
+a count of rows beside one of tokens (55%), and whatever the ranks above 0 had. Trainers compared digests of some rows, and two who differed were only warned.
+
+## The design
+
+A seal has a *reference* of up to four parts. Each is an opaque text that is set once: the rows' fingerprint, the loss's figures, and the *setup* (dropout, layers' modes, the count's unit).
+The first two are what `save_fingerprint` makes, so the comparison is the code that there was. Parts are apart because a trainer with a stream can give only the third, and a `Peer` only the first.
+
+A trainer that finds a part missing offers its own. Offers go up the round's keys, as amendments do, and the proposer's choice comes back before the trainer's first batch. A part is sealed only with the work of somebody who has offered it.
+So a trainer that was refused, or left before it counted, binds nobody. A stranger's offer is dropped at the gate. Other ranks get rank 0's parts with each turn, in runs of any version.
+
+| option | why not |
+| --- | --- |
+| Demand a fingerprint | It breaks every run without one |
+| The digests' gossip, and a file in each folder (not built) | A signal holds 1.4 kB. A newcomer would depend on an answer in time, and a rollback would leave the file behind |
+| A hash in each contribution, which leaders filter by (not built) | It changes the sums' rules, and the text still has to travel |
+| The seal alone, with no choice coming back (not built) | Two who begin together would both count in the first epoch |
+| The majority of trainers, as for digests | Two who differ both go on, and it does not outlast them |
+
+The price is the one that [the digests](checking-rows.md#without-a-fingerprint) avoided: a first trainer who is wrong shuts the others out. The refusal says so. An amendment of the job, `batch_size` or `loss_tolerance` begins the reference anew,
+and a rollback goes back to its seal's. An organiser who wants no such risk saves a fingerprint.
+
+## Not refusing the honest
+
+| they differ in | what is done |
+| --- | --- |
+| the epoch at which they join | The function, and `optimizer.epoch`, are told 0 |
+| a count that a connector guessed | If the counts of all six batches are in one proportion, the later trainer's is scaled. Two stated counts must agree |
+| float types, or rows that are rounded otherwise | The wider tolerances apply. A sum of the first batch's floats shows the second case |
+| rows of their own | Only the setup is compared. A unit is refused only if one side's count is a plain number of rows, and the other's over twice or under half that |
+| noise | The larger of the two variances counts, and there are three tries |
+| memory | If a pair of rows does not fit, there is a warning and no comparison |
+
+A schedule that the loop keeps outside the function, and an augmentation that is fixed for each process, look like another loss and are refused.
+
+## What it costs
+
+COSTS
+
+## Runs from before version 3004
+
+They have no reference. A guess of rows takes the seals' mean weight for a sample, once a seal has another peer's. Ranks are compared with rank 0, and trainers compare digests as before.
+`amend --upgrade` adds the rest. Trainers that are running then offer and compare at their next batch.
+
+## Wrong guesses
+
+- We meant to accept a noisy loss whenever its samples with the same noise agree. That compares no gradient, so label smoothing would pass.
+- We meant to put a volunteer's layers in the organiser's modes, and refuse nobody. `Trainer` and the function itself set them again at each batch.
