@@ -40,12 +40,12 @@ class RunsReference:
         """Changes when the reference begins anew. `None` if the run's version has none."""
         self._sealed: Parts = [None] * PARTS
         self._offered: list[bytes | None] = [None] * PARTS
-        self._is_in_use = False
+        self._is_in_use = self._has_ended = False
 
     def follow(self, turn: _core.Turn) -> None:
         if turn.edition != self.edition:
             self._offered, self._is_in_use = [None] * PARTS, False
-        self.edition, self._sealed = turn.edition, turn.reference
+        self.edition, self._sealed, self._has_ended = turn.edition, turn.reference, turn.is_last
 
     def parts(self, turn: _core.Turn | None = None) -> Parts:
         """As they stand, or will in that turn."""
@@ -60,7 +60,7 @@ class RunsReference:
 
     def settle(self, part: Part, describe: Callable[[], str | None]) -> str | None:
         """The run's text for this part. If it has none, this trainer offers what `describe` gives."""
-        is_final = self._sealed[part] or (self._is_in_use and self._offered[part])
+        is_final = self._has_ended or self._sealed[part] or (self._is_in_use and self._offered[part])
         if self._node is not None and not is_final and (self.edition is not None or self._has_ranks):
             own = describe()
             self._offered[part] = None if own is None else zlib.compress(own.encode(), 9)
