@@ -125,7 +125,8 @@ def test_nor_is_a_class_that_holds_other_data_or_changes_what_it_holds(office):
 def test_a_run_with_a_fingerprint_of_the_first_format_keeps_its_check(office):
     office.init(1)
     text = (Path(__file__).parent / "fingerprints/format-1.json").read_text()
-    check, rows = checks.of(office.first()._node, text), np.arange(4)
+    peer = office.first()
+    check, rows = checks.of(peer._node, text, peer._reference), np.arange(4)
     check.check(stored_rows(), rows)
     with pytest.raises(swarmstep.DataSetError, match="32 rows that were compared"):
         check.check(stored_rows()[::-1], rows)

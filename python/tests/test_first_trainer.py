@@ -114,8 +114,9 @@ def test_it_begins_anew_when_the_organiser_amends_what_a_loss_may_do(office):
     office.init(network(), rows=ROWS)
     close_an_epoch(first := office.first(network()))
     batches = first.minimize(by_tokens, TOKENS, 8)
-    command("amend", "--loss-tolerance", 0.006, "--dir", office.dir, "--peer", first.address, "--yes")
-    wait_until(lambda: next(batches) is not None and first._terms.loss_tolerance)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(command, "amend", "--loss-tolerance", 0.006, "--dir", office.dir, "--peer", first.address, "--yes")
+        wait_until(lambda: next(batches) is not None and first._terms.loss_tolerance)
     close_an_epoch(first, smoothed, TOKENS.flip(0))
     with pytest.raises(swarmstep.LossError, match=NOT_THE_RUNS):
         first.minimize(by_tokens, TOKENS.flip(0), 8)

@@ -540,7 +540,8 @@ def test_a_machine_whose_gradients_are_garbage_is_left_out_though_its_steps_have
     def train(optimizer, factor):
         def loss(model, rows):
             mean, count = tokens_loss(model, rows)
-            return mean * factor, count
+            # The fault begins after the checks, which would take it for another loss.
+            return mean * (1 if is_experimenting() else factor), count
 
         with suppress(swarmstep.StoppedError):
             for _ in optimizer.minimize(loss, ROWS, BATCH):

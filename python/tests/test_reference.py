@@ -2,6 +2,8 @@
 
 import copy
 import json
+from contextlib import nullcontext
+from functools import partial
 
 import pytest
 import swarmstep
@@ -136,14 +138,19 @@ def test_the_run_may_freeze_more_than_the_organisers_model_did(office):
     assert not model[0].weight.requires_grad
 
 
-def test_figures_that_were_made_with_other_frozen_weights_refuse_nobody(office):
+@pytest.mark.parametrize("are_many", [False, True])
+def test_figures_that_were_made_with_other_frozen_weights_refuse_only_another_loss(office, monkeypatch, are_many):
     def build():
         (model := mlp())[0].requires_grad_(False)
         return model
 
+    monkeypatch.setattr(reference, "MOST_FROZEN_VALUES", 0 if are_many else 1000)
     begin(office, build(), counted(classes), POINTS, described=build())
-    with pytest.warns(UserWarning, match="had other frozen weights"):
-        office.first(build()).minimize(counted(classes), POINTS, 4)
+    optimizer = office.first(build())
+    with pytest.warns(UserWarning, match="had other frozen weights") if are_many else nullcontext():
+        next(optimizer.minimize(counted(classes), POINTS, 4))
+        with pytest.raises(swarmstep.LossError, match="not the run's loss" if are_many else NOT_THEIRS):
+            optimizer.minimize(counted(partial(classes, label_smoothing=0.5)), POINTS, 4)
 
 
 def amend(office, optimizer, *words):
@@ -177,7 +184,7 @@ def norm_and_dropout(rate=0.5):
     return mlp(nn.BatchNorm1d(32), nn.Dropout(rate))
 
 
-def test_a_model_in_eval_mode_is_trained_in_training_mode_but_for_layers_that_were_held_on_purpose(office):
+def test_a_model_in_eval_mode_is_trained_in_training_mode_and_one_with_a_single_layer_so_is_refused(office):
     begin(office, model := norm_and_dropout().eval(), counted(classes), POINTS)
     optimizer, modes = office.first(model), []
     model.register_forward_pre_hook(lambda *_: modes.append([it.training for it in model[1:3]]))
@@ -186,8 +193,16 @@ def test_a_model_in_eval_mode_is_trained_in_training_mode_but_for_layers_that_we
     next(batches)
     assert modes[-1] == [True, True]
     model[1].eval()
-    with pytest.warns(UserWarning, match="norm layers are out of training mode here and not for the organiser"):
-        batches = optimizer.minimize(counted(classes), POINTS, 4)
+    with pytest.raises(swarmstep.LossError, match="norm layers are out of training mode, here, and not in"):
+        optimizer.minimize(counted(classes), POINTS, 4)
+
+
+def test_a_layer_that_the_organiser_holds_too_stays_out_of_training_mode(office):
+    (model := norm_and_dropout())[1].eval()
+    with pytest.warns(UserWarning, match="so every volunteer's must be"):
+        begin(office, model, counted(classes), POINTS)
+    batches, modes = office.first(model).minimize(counted(classes), POINTS, 4), []
+    model.register_forward_pre_hook(lambda *_: modes.append([it.training for it in model[1:3]]))
     model.eval()
     next(batches)
     assert modes[-1] == [False, True]

@@ -143,6 +143,10 @@ class _Peer(lightning.Callback):
     def on_train_batch_end(self, trainer: Any, *_: Any, **__: Any) -> None:
         self._stop_if_done(trainer)
 
+    def on_train_end(self, *_: Any, **__: Any) -> None:
+        """It may stop between the batches of a step."""
+        self._joiner.optimizer.shown_gradient.take_back(is_step=False)
+
     def on_validation_start(self, trainer: Any, *_: Any, **__: Any) -> None:
         """An evaluation after `fit` may have loaded a checkpoint."""
         if trainer.ckpt_path is not None and trainer.state.fn != "fit" and self._joiner.has(trainer.lightning_module):

@@ -141,10 +141,15 @@ class Experiments:
         longest = {int(np.argmax(it)) for it in zip(*measures, strict=False) if len(set(it)) > 1}
         # A fixed size leaves no more room, and nothing is swapped then.
         common = sorted(longest)[: size if self.terms.batch_size else 4]
-        rest = [it for at, it in enumerate(rows) if at not in common]
+        rest = [at for at in range(len(rows)) if at not in common]
         free = size - len(common) if self.terms.batch_size else max(size - len(common), 2)
         cuts = [0, free // 2, free, free + free // 2, 2 * free]
-        return [rows[at] for at in common], [rest[start:stop] for start, stop in pairwise(cuts)]
+        a, b, c, d = (rest[start:stop] for start, stop in pairwise(cuts))
+        # A swap of halves that have the same count shows nothing of it.
+        if c and sorted(measures[at] for at in a) == sorted(measures[at] for at in c):
+            least = min(c, key=measures.__getitem__)
+            c[c.index(least)] = next((at for at in rest[cuts[-1] :] if measures[at] != measures[least]), least)
+        return [rows[at] for at in common], [[rows[at] for at in it] for it in (a, b, c, d)]
 
     def _repeat_and_scale(self, rows: Rows, seed: int) -> tuple[Reading, Reading, float]:
         """Gives both readings, and the share by which rounding has moved the gradient."""
