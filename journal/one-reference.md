@@ -39,7 +39,18 @@ A schedule that the loop keeps outside the function, and an augmentation that is
 
 ## What it costs
 
-COSTS
+One run each of a two-layer GPT-2 with dropout, on 2,000 padded rows in batches of 8, on a loaded machine. Times are the training thread's processor time.
+
+| | at ed69aff3 | now |
+| --- | --- | --- |
+| rows computed at the first trainer's start | 224 | 344 |
+| at a later trainer's | 224 | 248 |
+| a batch, in two stretches of 60 | 14.7 and 15.9 ms | 15.8 and 14.5 ms |
+| the reference | | 1.6 kB |
+
+Each stored seal has the reference. It is not sent to a peer that has the parent, and such a folder is in format 9. A loss with noise takes about 200 more rows at a start.
+A run with no fingerprint also pays what [one with it](checking-rows.md#measured) does: a pass over the rows at a peer's first start, and a copy of the trained weights on the host during the comparison. Ranks above 0 make that pass at every start.
+Offers have been tried on real peers in one group only. The simulator's trainers make none.
 
 ## Runs from before version 3004
 
