@@ -183,3 +183,17 @@ def test_in_an_older_run_a_guess_of_rows_takes_the_unit_of_the_seals(office, pro
     programs.peer |= {"folder": office.folder / "ben"}
     joining = {"invitation": office.invite("ben", other.address, vote=False)}
     assert units_after_fit(programs, with_hidden_count, 2, **joining) == {8}
+
+
+def test_a_schedule_by_a_frameworks_own_counters_does_not_make_another_loss(office, programs):  # noqa: F811
+    class Warming(Module):
+        def training_step(self, batch):
+            return by_tokens(self.net, batch, 0.1 * (self.current_epoch + self.global_step / 4))
+
+        def train_dataloader(self):
+            return DataLoader(TOKENS, 8)
+
+    office.init(module := Warming(None), rows=ROWS)
+    trainer = programs.lightning(max_epochs=3, limit_train_batches=4, reload_dataloaders_every_n_epochs=1)
+    trainer.fit(module)
+    assert trainer.global_step == 12

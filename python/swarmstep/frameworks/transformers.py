@@ -14,6 +14,7 @@ from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ..errors import LossError, ModelMismatchError
 from ..peer.member import Invitation, Settings
+from ..training.objective import is_at_first_epoch
 from . import replaced
 from .counts import has_factor
 from .feed import Collated, Feed, Look
@@ -142,7 +143,9 @@ class Trainer(transformers.Trainer):
     def _loss_of(self, model: torch.nn.Module, collated: Collated) -> tuple[Any, Any]:
         inputs, ranks = self._prepare_inputs(collated.batch), self.args.world_size
         items = self._items_in(inputs)
-        with self.compute_loss_context_manager():
+        # A loss may take a schedule from these, and trainers compare their losses at different times.
+        clocks = {"global_step": 0, "epoch": 0} if is_at_first_epoch.get() else {}
+        with self.compute_loss_context_manager(), _replacing(self.state, **clocks):
             loss = self.compute_loss(model, inputs, num_items_in_batch=items)
         if not isinstance(loss, torch.Tensor):
             return loss, collated.batch
@@ -187,7 +190,7 @@ class _Feed(Feed):
 
 @contextmanager
 def _replacing(owner: object, **methods: object) -> Iterator[None]:
-    """Gives one object other methods for a while."""
+    """Gives one object other methods or values for a while."""
     before = {name: it for name, it in vars(owner).items() if name in methods}
     vars(owner).update(methods)
     try:
