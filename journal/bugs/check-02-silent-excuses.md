@@ -46,5 +46,5 @@ With any order releasing the holders again, the test of the new rule fails.
 - A checkpoint may be called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's word is on its way.
   But the record does not show when that word was sent, so such a run is neither blamed nor cleared. The expected failure is `the_record_shows_whether_a_leader_could_have_known_of_a_lost_copy`.
 - The rule for storms misses a stall in which the target is never offered, or in which faults keep touching the trainers.
-- `epoch_forgotten` lets a run pass, though a design that told only what a quorum remembers would not need it. `given_up_by_order` does so even if the order could have kept more.
-- The tests of fixed fuzz seeds accept seeds that fail as expected.
+- `epoch_forgotten` lets a run pass, though a design that told only what a quorum remembers would not need it. `given_up_by_recovery` does so even if the order could have kept more.
+- The tests of fixed fuzz seeds accept seeds that fail as expected, but [no more of them than before](check-2107-stalls-passed.md).

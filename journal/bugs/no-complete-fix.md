@@ -21,6 +21,8 @@ See [LOST 7](lost-07-old-disks-vote.md#what-is-left).
 To those who stay, that looks the same as a cut behind which the others go on saving. If they chose new voters, a cut would give two saved histories. So they must wait, until
 somebody who knows more tells them. Voters who leave in good order hand over first: see [HANG 4](hang-04-voters-leave-in-a-long-epoch.md).
 
+The lab's excuse `voters_away` rests on this, if the voters in reach and those who have quit are no quorum, or if the vanished could have saved with those who have since lost their votes. A first answer needs fewer voters, so `no_quorum` also demands that those in reach do not meet every quorum with one to spare.
+
 Test: `saving_goes_on_when_half_of_the_voters_vanish_without_a_word`.
 
 ## LIMIT 4: a link cannot carry the state in a minute, or an update in an epoch
@@ -89,8 +91,13 @@ A peer must never tell a lower epoch than before, through any restart. Here only
 
 ## LIMIT 571: the organiser orders a loss
 
-`rollback` and `recover --force` name the state to go on from. A history that obeys them cannot also descend from what was saved after that state. The lab's excuse `given_up_by_order` rests on this.
+`rollback` and `recover --force` name the state to go on from. A history that obeys them cannot also descend from what was saved after that state. The lab's excuses `rolled_back` and `given_up_by_recovery` rest on this.
 It does not show that the command chose well: `recover --force` takes the best state in reach, and the checker does not judge that choice.
+
+## LIMIT 2106: all who have the newest unsaved epochs are away
+
+After a blackout, those who are back can wait for them or compute those epochs again. They cannot have them, and a wait may never end. So they wait a little, and go on.
+The lab's excuse `unsaved_given_up` rests on this. A peer that had more and was back in time makes it a violation.
 
 ## What is left
 

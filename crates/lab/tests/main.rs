@@ -36,6 +36,7 @@ mod shared_invitations;
 mod short_uplinks;
 mod slow_links;
 mod sole_server;
+mod stalls;
 mod succession;
 mod two_histories;
 mod unanchored;

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use swarmstep_lab::record::{Entry, History, Line, Wait};
 use swarmstep_lab::scenario::{Activity, Scenario};
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
@@ -12,16 +13,17 @@ use swarmstep_lab::sim::{self, Intervention, Options, Played};
 /// Each peer is a class of its own: a name, whether it is online at the launch, and whether it can be dialled. The first is
 /// the founder.
 fn play(seed: u64, peers: &[(&str, bool, bool)], events: &[String], duration_s: u32) -> Played {
-    play_with_timer(seed, peers, events, duration_s, None)
+    play_with_timer(seed, peers, events, duration_s, None, &[])
 }
 
-/// With a timer, the organiser does that every 45 s.
+/// With a timer, the organiser does that every 45 s. The run may meet these open `bugs`, and no other.
 fn play_with_timer(
     seed: u64,
     peers: &[(&str, bool, bool)],
     events: &[String],
     duration_s: u32,
     timer: Option<Intervention>,
+    bugs: &[&str],
 ) -> Played {
     let class = |&(name, is_online, reachable): &(&str, bool, bool)| {
         let (count, spare) = (u8::from(is_online), u8::from(!is_online));
@@ -41,7 +43,7 @@ fn play_with_timer(
     );
     let interventions = (45..duration_s).step_by(45).filter_map(|at_s| Some((f64::from(at_s), timer?))).collect();
     let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { interventions, ..Options::default() });
-    assert!(played.halt.is_none() && played.report.passed(), "seed {seed}: {}", played.report);
+    assert!(played.halt.is_none() && played.report.passed_but_for(bugs), "seed {seed}: {}", played.report);
     assert_nothing_saved_is_given_up(&played);
     played
 }
@@ -99,10 +101,24 @@ fn stays_s(played: &Played, peer: &str) -> Vec<(f64, f64)> {
     stays
 }
 
-#[test]
-fn early_risers_and_a_newcomer_train_beside_the_peer_that_stayed_on_and_save_with_two_of_the_last_voters() {
+/// Four friends leave the server one by one, and the risers join it in the morning. They must train at once. Gives whether
+/// they save.
+fn early_risers_save(seed: u64, exit: &str, risers: &[&str]) -> bool {
     let evening = ["ada", "ben", "cleo", "dev"];
     let peers = [&[("server", true, true), ("eve", false, false)], &evening.map(|it| (it, true, false))[..]].concat();
+    let bedtimes = (0..).zip(evening).map(|(turn, peer)| event(30 + 40 * turn, exit, peer));
+    let events = Vec::from_iter(bedtimes.chain(risers.iter().map(|peer| event(240, "join", peer))));
+    let played = play(seed, &peers, &events, 340);
+    for peer in risers {
+        let (online_s, trained_s) = *stays_s(&played, peer).last().expect("it has come");
+        println!("{exit}, {peer}: waited {:.1} s of {online_s:.0}", online_s - trained_s);
+        assert!(online_s - trained_s < 20.0, "seed {seed}: {peer} waited {:.1} s", online_s - trained_s);
+    }
+    saves_since(&played, 240)
+}
+
+#[test]
+fn early_risers_and_a_newcomer_train_beside_the_peer_that_stayed_on_and_save_with_two_of_the_last_voters() {
     // Ada leaves first, so the last voters are the other three. Saving takes two of those.
     let mornings = [
         ("quit", &["ada", "ben", "eve"][..], false),
@@ -112,26 +128,43 @@ fn early_risers_and_a_newcomer_train_beside_the_peer_that_stayed_on_and_save_wit
         ("quit", &["eve", "dev", "ben"], true),
     ];
     for (seed, (exit, risers, saves)) in (1..).zip(mornings) {
-        let bedtimes = (0..).zip(evening).map(|(turn, peer)| event(30 + 40 * turn, exit, peer));
-        let events = Vec::from_iter(bedtimes.chain(risers.iter().map(|peer| event(240, "join", peer))));
-        let played = play(seed, &peers, &events, 340);
-        for peer in risers {
-            let (online_s, trained_s) = *stays_s(&played, peer).last().expect("it has come");
-            println!("{exit}, {peer}: waited {:.1} s of {online_s:.0}", online_s - trained_s);
-            assert!(online_s - trained_s < 20.0, "seed {seed}: {peer} waited {:.1} s", online_s - trained_s);
-        }
-        assert_eq!(saves_since(&played, 240), saves, "seed {seed}");
+        assert_eq!(early_risers_save(seed, exit, risers), saves, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 2100")]
+fn early_risers_save_without_the_last_voters_if_those_have_quit() {
+    let saves = early_risers_save(1, "quit", &["ada", "ben", "eve"]) && early_risers_save(2, "quit", &["eve", "ada"]);
+    assert!(saves, "known issue HANG 2100: the absent keep their places");
+}
+
+const PARTIES: [usize; 4] = [2, 3, 6, 11];
+
+/// The peers and the events of a party that quits together beside the server, after which two newcomers come.
+fn party(leavers: usize) -> (Vec<(&'static str, bool, bool)>, Vec<String>) {
+    let party = &TWELVE[..leavers];
+    let mut peers = vec![("server", true, true), ("newcomer", false, false), ("other", false, false)];
+    peers.extend(party.iter().map(|name| (*name, true, false)));
+    let mut events = Vec::from_iter(party.iter().map(|peer| event(40, "quit", peer)));
+    events.extend([event(100, "join", "newcomer"), event(130, "join", "other")]);
+    (peers, events)
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 2100")]
+fn after_a_party_two_newcomers_train_and_save_beside_the_peer_that_stays_on() {
+    for (seed, (peers, events)) in (1..).zip(PARTIES.map(party)) {
+        let played = play(seed, &peers, &events, 180);
+        let (online_s, trained_s) = stays_s(&played, "newcomer")[0];
+        assert!(online_s - trained_s < 20.0 && saves_since(&played, 130), "known issue HANG 2100: seed {seed}");
     }
 }
 
 #[test]
 fn after_a_party_a_newcomer_trains_beside_the_peer_that_stays_on_and_saves_when_the_party_is_back() {
-    for (seed, leavers) in (1..).zip([2, 3, 6, 11]) {
-        let party = &TWELVE[..leavers];
-        let mut peers = vec![("server", true, true), ("newcomer", false, false), ("other", false, false)];
-        peers.extend(party.iter().map(|name| (*name, true, false)));
-        let mut events = Vec::from_iter(party.iter().map(|peer| event(40, "quit", peer)));
-        events.extend([event(100, "join", "newcomer"), event(130, "join", "other")]);
+    for (seed, leavers) in (1..).zip(PARTIES) {
+        let (peers, mut events) = party(leavers);
         let night = play(seed, &peers, &events, 180);
         let voters = voters_at(&night, 90);
         assert!(voters.len() == (leavers + 1).min(4) && !saves_since(&night, 50), "seed {seed}: {voters:?}");
@@ -156,11 +189,18 @@ const HOURS: [(&str, &[(u32, u32)]); 5] = [
     ("eve", &[(1, 4), (12, 17)]),
 ];
 
+#[derive(Clone, Copy, Default)]
+struct Days {
+    server_reboots: bool,
+    have_met: bool,
+    timer: Option<Intervention>,
+    bugs: &'static [&'static str],
+}
+
 /// Plays two days, and gives the share of the friends' hours in which they could train, and whether the last evening is saved.
 ///
-/// If the server is to reboot, they have all met for a moment at the launch. Otherwise it would wait for a claim.
-fn friends_days(seed: u64, exit: &str, server_reboots: bool, timer: Option<Intervention>) -> (f64, bool) {
-    let have_met = server_reboots && timer.is_none();
+/// Those who `have_met` were all online for a moment at the launch.
+fn friends_days(seed: u64, exit: &str, Days { server_reboots, have_met, timer, bugs }: Days) -> (f64, bool) {
     let peers = [&[("server", true, true)], &HOURS.map(|(name, _)| (name, have_met, false))[..]].concat();
     let goodbyes = (0..).zip(HOURS.iter().rev()).map(|(turn, (peer, _))| event(10 + 10 * turn, exit, peer));
     let mut events = Vec::from_iter(goodbyes.filter(|_| have_met));
@@ -172,7 +212,7 @@ fn friends_days(seed: u64, exit: &str, server_reboots: bool, timer: Option<Inter
         events
             .extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'reboot', class = 'server', for_s = 5 }}")));
     }
-    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, timer);
+    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, timer, bugs);
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
     let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
     let saves = saves_since(&played, 42 * HOUR_S);
@@ -182,14 +222,14 @@ fn friends_days(seed: u64, exit: &str, server_reboots: bool, timer: Option<Inter
 
 #[test]
 fn five_friends_who_quit_at_different_hours_train_beside_a_peer_that_stays_on() {
-    let (share, saves) = friends_days(1, "quit", false, None);
+    let (share, saves) = friends_days(1, "quit", Days::default());
     assert!(share >= 0.9 && saves);
 }
 
 #[test]
 fn five_friends_who_switch_off_without_a_word_train_beside_a_peer_that_stays_on() {
     for timer in [None, Some(Intervention::Recovery)] {
-        let (share, saves) = friends_days(2, "kill", false, timer);
+        let (share, saves) = friends_days(2, "kill", Days { timer, ..Days::default() });
         assert!(share >= 0.9 && saves);
     }
 }
@@ -197,15 +237,24 @@ fn five_friends_who_switch_off_without_a_word_train_beside_a_peer_that_stays_on(
 /// A steward that has rebooted may be on an old disk. So the first to come wait until two of the last three voters are there.
 #[test]
 fn five_friends_lose_only_the_morning_and_save_if_the_peer_that_stays_on_reboots_each_night() {
-    for exit in ["quit", "kill"] {
-        let (share, saves) = friends_days(3, exit, true, None);
+    for (exit, bugs) in [("quit", &["HANG 2100"][..]), ("kill", &[])] {
+        let (share, saves) = friends_days(3, exit, Days { server_reboots: true, have_met: true, timer: None, bugs });
         assert!(share >= 0.7 && saves);
     }
 }
 
 #[test]
+#[should_panic(expected = "known issue HANG 2102")]
+fn so_they_do_if_they_have_never_met() {
+    let (share, saves) =
+        friends_days(3, "quit", Days { server_reboots: true, bugs: &["HANG 2102"], ..Days::default() });
+    assert!(share >= 0.7 && saves, "known issue HANG 2102: it seats nobody until it is claimed");
+}
+
+#[test]
 fn five_friends_train_beside_a_peer_that_reboots_each_night_if_the_organiser_forces_a_recovery() {
-    let (share, saves) = friends_days(3, "quit", true, Some(Intervention::Recovery));
+    let days = Days { server_reboots: true, timer: Some(Intervention::Recovery), ..Days::default() };
+    let (share, saves) = friends_days(3, "quit", days);
     assert!(share >= 0.9 && saves);
 }
 
@@ -213,7 +262,7 @@ const TWELVE: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k
 const MORNING_S: u32 = 200;
 
 /// Twelve peers go off in a random order, each as `night` says for its turn, and six to nine of them return.
-fn mornings(night: impl Fn(u32, &str) -> String) {
+fn mornings(bugs: &[&str], night: impl Fn(u32, &str) -> String) {
     for (seed, returning) in (1..).zip([6, 7, 8, 9, 6]) {
         let (mut rng, mut order) = (ChaCha8Rng::seed_from_u64(seed), TWELVE);
         order.shuffle(&mut rng);
@@ -221,7 +270,10 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
         order.shuffle(&mut rng);
         let back = &order[..returning];
         events.extend((0..).zip(back).map(|(turn, peer)| event(MORNING_S + 2 * turn, "join", peer)));
-        let played = play(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150);
+        let play = |timer| {
+            play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, timer, bugs)
+        };
+        let played = play(None);
 
         let voters = voters_at(&played, MORNING_S);
         let present = voters.iter().filter(|voter| back.contains(voter)).count();
@@ -245,8 +297,7 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
             // It takes `--force` if those who are away could train by themselves, or those who are there have none to spare.
             let is_forced = present < quorum - 1 || present <= of - quorum + 1;
             let timer = if is_forced { Intervention::Recovery } else { Intervention::Warrant };
-            let played =
-                play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, Some(timer));
+            let played = play(Some(timer));
             assert!(saves_since(&played, MORNING_S) || present <= of - quorum || lacks_steward, "seed {seed}");
             let has_order =
                 played.lines.iter().any(|line| line.peer.is_none() && matches!(line.entry, Entry::Anchored(_)));
@@ -258,17 +309,17 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
 
 #[test]
 fn twelve_peers_quit_together_and_some_return() {
-    mornings(|_, peer| event(40, "quit", peer));
+    mornings(&["HANG 2100"], |_, peer| event(40, "quit", peer));
 }
 
 #[test]
 fn twelve_peers_quit_one_by_one_and_some_return() {
-    mornings(|turn, peer| event(40 + 10 * turn, "quit", peer));
+    mornings(&["HANG 2100"], |turn, peer| event(40 + 10 * turn, "quit", peer));
 }
 
 #[test]
 fn half_of_twelve_peers_are_killed_as_the_rest_quit_and_some_return() {
-    mornings(|turn, peer| event(40, if turn % 2 == 0 { "kill" } else { "quit" }, peer));
+    mornings(&["HANG 2100", "HANG 2104"], |turn, peer| event(40, if turn % 2 == 0 { "kill" } else { "quit" }, peer));
 }
 
 /// Four voters miss what the others save. With a fifth, on a disk as old as theirs, they would meet every quorum.
@@ -302,7 +353,8 @@ fn twenty_restarted_voters_of_a_large_swarm_let_everybody_train_and_nineteen_do_
             32 - back
         );
         let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
-        assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
+        let bugs = if trains { &[][..] } else { &["HANG 2104"] };
+        assert!(played.halt.is_none() && played.report.passed_but_for(bugs), "{}", played.report);
         let applying = lines_since(&played, 60).filter(|line| matches!(line.entry, Entry::Applied { .. }));
         let count = HashSet::<_>::from_iter(applying.map(|line| &line.peer)).len();
         assert_eq!(count, if trains { 60 + back } else { 0 });
@@ -326,30 +378,45 @@ fn a_peer_that_fetches_a_large_state_from_a_slow_uplink_says_so() {
     assert!(at_s(|it| matches!(it, Entry::CaughtUp { .. })) - came_s > 60.0);
 }
 
+/// Whether the steward is pinned after so many friends have switched off, one every `gap_s`, in a long epoch.
+fn ends_pinned(friends: u32, gap_s: u32, seed: u32) -> bool {
+    let (target, from_s) = (256 * friends, 100 + 7 * seed);
+    let (until_s, end_s) = (from_s + (friends - 1) * gap_s + 1, from_s + friends * gap_s + 30);
+    let link = "up_mbit = 35, down_mbit = 300, latency_ms = 25, reachable = false";
+    let text = format!(
+        "seed = {seed}
+        duration_s = {end_s}
+        class = [{{ name = 'first', count = 1, samples_per_s = 0.001, up_mbit = 300, latency_ms = 10 }},
+                 {{ name = 'friend', count = {friends}, samples_per_s = 6, {link} }}]
+        event = [{{ at_s = {from_s}, do = 'kill', class = 'friend', every_s = {gap_s}, until_s = {until_s} }}]
+        [run]
+        target_samples = {target}
+        padding_mb = 1600
+        padding_width = 1024
+        padding_optimizer = 'muon'
+        codec = 'trellis'
+        checkpoint_every = 2"
+    );
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+    assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
+    let voters = voters_at(&played, end_s);
+    voters.len() == 4 && voters.contains(&"first")
+}
+
 #[test]
 fn friends_who_switch_off_soon_after_one_another_in_a_long_epoch_leave_the_steward_pinned() {
-    for (friends, gap_s, seed) in [(5, 10, 2), (5, 40, 3), (12, 20, 1), (12, 20, 2)] {
-        let (target, from_s) = (256 * friends, 100 + 7 * seed);
-        let (until_s, end_s) = (from_s + (friends - 1) * gap_s + 1, from_s + friends * gap_s + 30);
-        let link = "up_mbit = 35, down_mbit = 300, latency_ms = 25, reachable = false";
-        let text = format!(
-            "seed = {seed}
-            duration_s = {end_s}
-            class = [{{ name = 'first', count = 1, samples_per_s = 0.001, up_mbit = 300, latency_ms = 10 }},
-                     {{ name = 'friend', count = {friends}, samples_per_s = 6, {link} }}]
-            event = [{{ at_s = {from_s}, do = 'kill', class = 'friend', every_s = {gap_s}, until_s = {until_s} }}]
-            [run]
-            target_samples = {target}
-            padding_mb = 1600
-            padding_width = 1024
-            padding_optimizer = 'muon'
-            codec = 'trellis'
-            checkpoint_every = 2"
-        );
-        let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
-        assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
-        let voters = voters_at(&played, end_s);
-        assert!(voters.len() == 4 && voters.contains(&"first"), "{friends} friends, seed {seed}: {voters:?}");
+    let of_five = [10, 20, 40].into_iter().flat_map(|gap_s| (1..=8).map(move |seed| (5, gap_s, seed)));
+    Vec::from_iter(of_five.chain([(12, 20, 1), (12, 20, 2)])).into_par_iter().for_each(|(friends, gap_s, seed)| {
+        assert!(ends_pinned(friends, gap_s, seed), "{friends} friends, {gap_s} s apart, seed {seed}");
+    });
+}
+
+/// One evening in eight does not, so this plays until it finds one.
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn so_do_twelve_on_any_seed() {
+    for (gap_s, seed) in (1..=30).flat_map(|seed| [(10, seed), (20, seed)]) {
+        assert!(ends_pinned(12, gap_s, seed), "known issue HANG 4: {gap_s} s apart, seed {seed}");
     }
 }
 

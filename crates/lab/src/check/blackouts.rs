@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::Promise::FreshAnswers;
 use super::circles::Circles;
 use super::holdings::{Holding, Holdings};
-use super::{CALM_S, Findings, Forks};
+use super::{CALM_S, Excuse, Findings, Forks};
 use crate::record::{self, Digest, Entry, Exit, History, Line, Name};
 use crate::scenario::Deed;
 
@@ -135,6 +135,8 @@ pub(super) fn check<'a>(
         let epoch = history.seal(*seal).map_or(0, |known| known.sealed.epoch);
         if let Some(evidence) = watch.judge(blackout, answer, left) {
             findings.blame(FreshAnswers, answer, epoch, evidence);
+        } else if left + 1 < blackout.told {
+            findings.let_off(Excuse::UnsavedGivenUp, answer, epoch, || blackout.loss(left));
         }
     }
     began_s

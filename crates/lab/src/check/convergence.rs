@@ -37,6 +37,8 @@ struct Peer {
     up_mbit: Option<f64>,
     /// Whether this process is more than an epoch behind the newest that it knows of.
     is_catching_up: bool,
+    /// The states that it had when it last began to catch up.
+    caught_up_from: Vec<Digest>,
     /// Infinite while its disk takes no new file.
     disk_full_until_s: Option<f64>,
     writes: Writes,
@@ -166,10 +168,11 @@ fn median_epoch_s(history: &History) -> f64 {
 impl<'a> Swarm<'a> {
     fn follow(&mut self, line: &'a Line) {
         if matches!(line.entry, Entry::Doing { .. } | Entry::Offered(_) | Entry::Usage(_)) {
-            if let Some(peer) = line.peer.as_ref().and_then(|name| self.peers.get_mut(name)) {
+            if let Some((name, peer)) = line.peer.as_ref().and_then(|name| Some((name, self.peers.get_mut(name)?))) {
                 peer.marks.follow(line.t, &line.entry, peer.writes);
                 if let Entry::Doing { activity: Activity::CatchingUp, on } = line.entry {
                     peer.is_catching_up = on;
+                    peer.caught_up_from = self.holdings.peers[name].states().collect();
                 }
             }
             return;
@@ -271,6 +274,19 @@ impl<'a> Swarm<'a> {
         }
     }
 
+    /// The excuse for a wait that has a cause.
+    fn excuse_for(&self, wait: Wait, members: &[&Name]) -> Excuse {
+        match wait {
+            Wait::State => Excuse::NoState,
+            Wait::Trusted if self.holdings.lack_state(members) => Excuse::NoState,
+            Wait::Backed => Excuse::NoBackedState,
+            Wait::Trusted if !self.holdings.lack_quorum(members) => Excuse::NoBackedState,
+            Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Trusted => self.holdings.why_no_answer(members),
+            Wait::Unanchored => self.holdings.why_no_saving(members),
+            _ => Excuse::CannotMark,
+        }
+    }
+
     /// A voter whose disk gets room is as one that arrives.
     fn able_since_s(&self, members: &[&Name]) -> f64 {
         let room_at_s = members.iter().filter_map(|name| self.peers[name].disk_full_until_s);
@@ -353,23 +369,38 @@ impl<'a> Swarm<'a> {
         }
     }
 
-    /// A state has two links to cross. Where nobody runs yet, and the uplinks of all who are not fetching it cannot carry one
-    /// copy in a minute, the circle's minute begins when the last has it, or when that copy could have crossed.
+    /// What a peer lacks has two links to cross. Where nobody runs yet, and the uplinks of all who are not fetching cannot
+    /// carry it in a minute, that peer's minute begins when it has it, or when it could have crossed. So does that of those
+    /// who have no quorum without it.
     fn allow_for_thin_donors(&mut self, members: &[&'a Name], t: f64, findings: &mut Findings) {
         let (fetchers, donors): (Vec<&Name>, Vec<&Name>) =
             members.iter().partition(|it| self.peers[**it].is_catching_up);
         let up_mbit: Option<f64> = donors.iter().map(|name| self.peers[name].up_mbit).sum();
-        let bytes = self.history.start().and_then(|start| start.state_bytes);
-        let (Some(up_mbit), Some(bytes), Some(&fetcher)) = (up_mbit.filter(|&it| it > 0.0), bytes, fetchers.first())
-        else {
-            return;
-        };
-        let state_s = bytes as f64 * 8.0 / (up_mbit * 1e6);
-        if state_s > CALM_S && t - self.churn_at_s <= state_s {
-            let evidence = || format!("its donors' uplinks need {state_s:.0} s for the state");
-            findings.excuse(Excuse::ThinLink, t, Some(fetcher), 0, evidence);
-            members.iter().for_each(|name| self.peers.entry(name).or_default().resumed_at_s = Some(t));
+        let Some(up_mbit) = up_mbit.filter(|&it| it > 0.0) else { return };
+        let mut slow = Vec::new();
+        for name in fetchers {
+            let needed_s = self.lacked_bytes(name, &donors).unwrap_or(0) as f64 * 8.0 / (up_mbit * 1e6);
+            if needed_s > CALM_S && t - self.churn_at_s <= needed_s {
+                let evidence = || format!("its donors' uplinks need {needed_s:.0} s for what it lacks");
+                findings.excuse(Excuse::ThinLink, t, Some(name), 0, evidence);
+                slow.push(name);
+            }
         }
+        let Some(&fetcher) = slow.first() else { return };
+        let others = Vec::from_iter(members.iter().copied().filter(|name| !slow.contains(name)));
+        if self.holdings.lack_quorum(&others) && !self.holdings.lack_quorum(members) {
+            let evidence = || format!("{} peers have no quorum without {fetcher}", others.len());
+            findings.excuse(Excuse::VoterCatchesUp, t, None, 0, evidence);
+            slow.extend(others);
+        }
+        slow.into_iter().for_each(|name| self.peers.entry(name).or_default().resumed_at_s = Some(t));
+    }
+
+    /// The updates that a peer has missed, or a state if that is less.
+    fn lacked_bytes(&self, name: &Name, donors: &[&Name]) -> Option<u64> {
+        let start = self.history.start()?;
+        let updates = self.holdings.missed_updates(&self.peers[name].caught_up_from, donors).zip(start.update_bytes);
+        start.state_bytes.into_iter().chain(updates.map(|(count, bytes)| count as u64 * bytes)).min()
     }
 
     /// The checkpoint of this epoch is overdue, which is a fault if these peers could have seen to it.
@@ -381,8 +412,12 @@ impl<'a> Swarm<'a> {
         }
         let lacks_quorum = self.holdings.lack_quorum(&able);
         if lacks_quorum && !self.holdings.was_owed_a_handover(&able) {
-            let unreplaced = self.holdings.unreplaced_voters(&able);
-            let excuse = if unreplaced.is_empty() { Excuse::VotersAway } else { Excuse::VotersNotReplaced };
+            // A voter whose link is too thin to follow the swarm is out of reach, and one whose disk is full is not.
+            let is_in_reach = |name: &&Name| able.contains(name) || !self.peers[name].has_room(t);
+            let excuse = match self.holdings.why_no_saving(&Vec::from_iter(self.trusted(members).filter(is_in_reach))) {
+                Excuse::VotersAway if !self.holdings.unreplaced_voters(&able).is_empty() => Excuse::VotersNotReplaced,
+                excuse => excuse,
+            };
             let evidence =
                 || format!("{} peers have no quorum to save this; {}", able.len(), self.absent_voters(&able));
             return findings.excuse(excuse, t, None, epoch, evidence);
@@ -435,7 +470,7 @@ impl<'a> Swarm<'a> {
         t: f64,
         findings: &mut Findings,
     ) {
-        let (mut parted, mut causes) = (HashMap::new(), HashMap::new());
+        let (mut parted, mut causes, mut excuses) = (HashMap::new(), HashMap::new(), HashMap::new());
         for &name in members {
             let peer = &self.peers[name];
             if self.blamed.contains(name) {
@@ -457,12 +492,7 @@ impl<'a> Swarm<'a> {
             let has_just_left = peer.at.is_some() && peer.left_at_s.is_some_and(|at_s| t - at_s <= FIRST_ANSWER_S);
             let fault = match (wait, newest) {
                 (Some(wait), _) if *causes.entry(wait).or_insert_with(|| self.has_cause(wait, members, t)) => {
-                    let excuse = match wait {
-                        Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Unanchored | Wait::Trusted => Excuse::NoQuorum,
-                        Wait::State => Excuse::NoState,
-                        Wait::Backed => Excuse::NoBackedState,
-                        _ => Excuse::CannotMark,
-                    };
+                    let excuse = *excuses.entry(wait).or_insert_with(|| self.excuse_for(wait, members));
                     let evidence =
                         || format!("waits for {wait} among {}; {}", members.len(), self.absent_voters(members));
                     findings.excuse(excuse, t, Some(name), peer.epoch(), evidence);

@@ -85,9 +85,12 @@ pub(super) fn check(lines: &[Line], history: &History, saves: &Saves, findings: 
         if saves.binds(saved, end_s) {
             findings.blame(Checkpoints, saved.line, saved.epoch, evidence);
         } else if let Some((at_s, order)) = orders.find(|(_, order)| !history.descends(order.floor, saved.seal)) {
-            let kind = if order.rollback == order.era { "rollback" } else { "recovery" };
+            let (excuse, kind) = match order.rollback == order.era {
+                true => (Excuse::RolledBack, "rollback"),
+                false => (Excuse::GivenUpByRecovery, "recovery"),
+            };
             let evidence = || format!("{evidence}, by the {kind} at {at_s:.1} s");
-            findings.let_off(Excuse::GivenUpByOrder, saved.line, saved.epoch, evidence);
+            findings.let_off(excuse, saved.line, saved.epoch, evidence);
         } else {
             findings.let_off(Excuse::Forked, saved.line, saved.epoch, || evidence);
         }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use super::Excuse;
 use super::backing::MAX_GIVEN_UP;
 use super::quorums::{Quorums, quorum};
 use super::writes::Writes;
@@ -239,14 +240,71 @@ impl<'a> Holdings<'a> {
     /// Whether these peers cannot make the next anchor. The newest may be known only to its leader, so its own voters
     /// may be needed again. If all their disks are from before it, they cannot follow on from it.
     pub fn lack_quorum(&self, peers: &[&Name]) -> bool {
-        let Some((newest, before)) = self.newest else { return false };
-        if let Some(overruled) = self.overruled {
-            return !self.can_vote(peers, overruled);
-        }
-        let has_forgotten =
-            |name: &&Name| self.peers[name].forgot_s.as_ref().is_some_and(|it| it.contains(&self.newest_at_s));
-        peers.iter().all(has_forgotten)
-            || before.into_iter().chain([newest]).any(|anchor| !self.can_vote(peers, anchor))
+        self.unmet_anchors(peers).next().is_some()
+    }
+
+    /// The anchors whose voters these peers need, and do not have.
+    fn unmet_anchors(&self, peers: &[&Name]) -> impl Iterator<Item = &'a Anchored> {
+        let (newest, before) = self.newest.unzip();
+        let needed = if self.overruled.is_some() { [self.overruled, None] } else { [newest, before.flatten()] };
+        let all_forgot = self.overruled.is_none() && peers.iter().all(|name| self.has_forgotten(name));
+        needed.into_iter().flatten().filter(move |anchor| all_forgot || !self.can_vote(peers, anchor))
+    }
+
+    fn has_forgotten(&self, name: &Name) -> bool {
+        self.peers[name].forgot_s.as_ref().is_some_and(|it| it.contains(&self.newest_at_s))
+    }
+
+    fn has_lost_votes(&self, listed @ (name, id): &(Name, u64)) -> bool {
+        !self.keys.is_alive(listed)
+            || self.peers[name].vote_file.is_some_and(|own| own != *id)
+            || self.has_forgotten(name)
+    }
+
+    /// Why these peers save nothing, if they lack a quorum. Only voters who have gone without a word prove that they must not.
+    pub fn why_no_saving(&self, peers: &[&Name]) -> Excuse {
+        self.why_no_quorum(peers, |_| Excuse::VotersAway)
+    }
+
+    /// Why they give no first answer, if they lack a quorum. That needs fewer voters: those who meet every quorum know
+    /// all that is saved, and with one to spare they know it though one is on an old disk.
+    pub fn why_no_answer(&self, peers: &[&Name]) -> Excuse {
+        self.why_no_quorum(peers, |anchor| {
+            let mut sound = self.present_voters(peers, anchor);
+            sound.retain(|name, has_file| *has_file && !self.has_forgotten(name));
+            let quorums = Quorums::after(anchor, self.history, &self.keys, self.t);
+            let is_spare = |old: &&Name| quorums.are_blocked_by(|name| name != *old && sound.contains_key(name));
+            if !sound.is_empty() && sound.keys().all(is_spare) { Excuse::EnoughToConfirm } else { Excuse::NoQuorum }
+        })
+    }
+
+    /// `if_vanished` judges an anchor that needs voters who have gone without a word: the rest are no quorum, or only they
+    /// can remember what a quorum has decided. A proof for one anchor is enough.
+    fn why_no_quorum(&self, peers: &[&Name], if_vanished: impl Fn(&'a Anchored) -> Excuse) -> Excuse {
+        let why = |anchor: &'a Anchored| {
+            let voters = anchor.voters.iter().map(|(name, _)| name);
+            let (here, away): (Vec<_>, Vec<_>) = voters.partition(|name| peers.contains(name));
+            let has_quit = |name: &&&Name| self.peers.get(**name).is_some_and(|peer| peer.exit == Some(Exit::Quit));
+            let (needed, vanished) = (quorum(anchor.voters.len()), away.iter().filter(|it| !has_quit(it)).count());
+            let lost =
+                anchor.voters.iter().filter(|voter| here.contains(&&voter.0) && self.has_lost_votes(voter)).count();
+            if anchor.voters.len() - vanished < needed || vanished > 0 && vanished + lost >= needed {
+                if_vanished(anchor)
+            } else if here.len() < needed {
+                Excuse::VotersQuit
+            } else if matches!(&anchor.stewardship, Stewardship::Pinned(steward) if away.contains(&steward)) {
+                Excuse::StewardAway
+            } else if here.iter().any(|name| self.peers[name].awaits_claim()) {
+                Excuse::AwaitsClaim
+            } else if here.iter().any(|name| self.peers[name].is_full) {
+                Excuse::VotersCannotWrite
+            } else {
+                Excuse::VotesLost
+            }
+        };
+        let reasons = self.unmet_anchors(peers).map(why);
+        // A voter whose disk has only just got room is there already.
+        reasons.min_by_key(|excuse| excuse.known_issue().is_some()).unwrap_or(Excuse::VotersCannotWrite)
     }
 
     /// The newest anchor's voters that are not among these peers, and have left in good order or lost their keys. Beside
@@ -306,6 +364,15 @@ impl<'a> Holdings<'a> {
             Some((name, voter.vote_file.is_none_or(|own| own == *id)))
         };
         anchor.voters.iter().filter_map(has_file).collect()
+    }
+
+    /// The fewest updates that lead from one of a peer's `own` states, or the initial one, to the best that these donors have.
+    pub fn missed_updates(&self, own: &[Digest], donors: &[&Name]) -> Option<usize> {
+        let closed = |seal: &Digest| self.history.closed(*seal);
+        let best = self.states(donors).into_iter().max_by_key(closed)?;
+        let own = own.iter().copied().chain(self.history.start().map(|start| start.seal));
+        let own = own.filter(|own| self.history.descends(best, *own));
+        own.map(|own| closed(&best).saturating_sub(closed(&own))).min()
     }
 
     /// The highest epoch that these peers could go on from.

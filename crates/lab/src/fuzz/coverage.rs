@@ -28,8 +28,10 @@ pub struct Coverage {
     forced: BTreeMap<Limit, u64>,
     /// In how many runs each was used, and the lowest seed among them with its evidence.
     excuses: BTreeMap<Excuse, (u64, u64, String)>,
+    /// In how many runs each open bug was met.
+    known_issues: BTreeMap<&'static str, u64>,
     runs: u64,
-    rollbacks: usize,
+    rollbacks: u64,
     epochs: usize,
     epochs_discarded: usize,
     checkpoints_saved: usize,
@@ -46,6 +48,9 @@ impl Coverage {
             if seed < *lowest {
                 (*lowest, *evidence) = (seed, used.evidence.clone());
             }
+        }
+        for issue in BTreeSet::from_iter(played.report.known_issues()) {
+            *self.known_issues.entry(issue).or_default() += 1;
         }
         let mut doing: HashMap<&Name, BTreeSet<String>> = HashMap::new();
         for line in &played.lines {
@@ -85,10 +90,17 @@ impl Coverage {
                 *self.forced.entry(limit).or_default() += 1;
             }
         }
-        self.rollbacks += usize::from(orders().any(|order| order.rollback == order.era));
+        self.rollbacks += u64::from(orders().any(|order| order.rollback == order.era));
         self.epochs += played.report.epochs;
         self.epochs_discarded += played.report.epochs_discarded;
         self.checkpoints_saved += played.report.checkpoints_saved;
+    }
+
+    /// In how many runs the checker used each excuse, and the organiser had to help. None of these should rise.
+    pub fn shortcomings(&self) -> BTreeMap<String, u64> {
+        let excuses = self.excuses.iter().map(|(excuse, (runs, ..))| (name(excuse), *runs));
+        let help = [("needed_recover", &self.recoveries), ("needed_forced_order", &self.forced)];
+        excuses.chain(help.map(|(what, runs)| (what.into(), runs.values().sum()))).collect()
     }
 }
 
@@ -118,6 +130,9 @@ impl fmt::Display for Coverage {
         writeln!(f, "{} rollbacks", self.rollbacks)?;
         for (excuse, (runs, seed, evidence)) in &self.excuses {
             writeln!(f, "excused in {runs} of {}: {excuse}\n    as in seed {seed} {evidence}", self.runs)?;
+        }
+        for (issue, runs) in &self.known_issues {
+            writeln!(f, "known issue {issue} in {runs} of {}", self.runs)?;
         }
         let Self { epochs, epochs_discarded, checkpoints_saved, .. } = self;
         write!(f, "{epochs} epochs closed, {epochs_discarded} discarded, {checkpoints_saved} checkpoints saved")

@@ -1,5 +1,6 @@
 //! Who must be in step after a minute of calm, and who is let off.
 
+use super::history::{FIVE, blackout};
 use super::*;
 use crate::scenario::{Activity, Deed};
 
@@ -401,19 +402,35 @@ fn a_quota_and_a_stall_let_their_peer_off_until_the_last_of_them_ends() {
     }
 }
 
+/// Who is blamed by `end_s`, and what is excused, if five voters are back from a blackout at 52 s and none answers. The
+/// donors' uplinks together need `state_s` for a state, and a hundredth of that for an update if those are small.
+fn at_rest(fetchers: &[&str], state_s: f64, has_small_updates: bool, end_s: u32) -> (Vec<String>, Vec<Excuse>) {
+    let mut script = blackout(FIVE);
+    script.sealed("a0").state_bytes = Some(100_000_000);
+    script.sealed("a0").update_bytes = has_small_updates.then_some(1_000_000);
+    let up_mbit = Some(800.0 / state_s / (FIVE.len() - fetchers.len()) as f64);
+    script.all(52.0, FIVE, Entry::Link { up_mbit, down_mbit: None, latency_ms: 0.0, reachable: true, bootstrap: true });
+    script.all(53.0, fetchers, Entry::Doing { activity: Activity::CatchingUp, on: true });
+    (54..end_s).for_each(|t| script.add(t.into(), "p", Entry::Decider { on: true }));
+    let (violations, excuses) = examine(&script.record());
+    let blamed = violations.iter().filter_map(|it| Some(it.peer.as_ref()?.to_string()));
+    (blamed.collect(), excuses.into_iter().map(|it| it.excuse).collect())
+}
+
 #[test]
 fn a_swarm_at_rest_has_the_time_that_its_donors_need_for_a_state_and_no_more() {
-    let waits_until = |end_s: u32, up_mbit| {
-        let mut script = clean();
-        script.sealed("a0").state_bytes = Some(100_000_000);
-        ALL.iter().for_each(|peer| restart(&mut script, 39.0, peer, Exit::Kill));
-        let link = Entry::Link { up_mbit, down_mbit: None, latency_ms: 0.0, reachable: true, bootstrap: true };
-        script.all(41.0, ALL, link);
-        script.add(42.0, "r", Entry::Doing { activity: Activity::CatchingUp, on: true });
-        script.add(42.0, "p", Entry::Waiting { wait: Some(crate::record::Wait::Voters) });
-        (43..end_s).for_each(|t| script.add(t.into(), "p", Entry::Decider { on: true }));
-        check(&script.record()).is_empty()
-    };
-    assert_eq!([waits_until(195, Some(4.0)), waits_until(205, Some(4.0))], [true, false]);
-    assert_eq!([waits_until(100, Some(8.0)), waits_until(110, Some(8.0))], [true, false]);
+    let waits_until = |end_s, state_s| at_rest(&FIVE[3..], state_s, false, end_s).0.is_empty();
+    assert_eq!([waits_until(207, 100.0), waits_until(217, 100.0)], [true, false]);
+    assert_eq!([waits_until(112, 50.0), waits_until(122, 50.0)], [true, false]);
+    assert_eq!(at_rest(&FIVE[3..], 100.0, false, 130).1, [Excuse::ThinLink, Excuse::VoterCatchesUp]);
+}
+
+#[test]
+fn that_time_is_not_for_those_who_have_a_quorum_without_the_fetcher() {
+    assert_eq!(at_rest(&FIVE[4..], 100.0, false, 130).0, FIVE[..4]);
+}
+
+#[test]
+fn nor_for_a_peer_that_lacks_only_a_few_small_updates() {
+    assert_eq!(at_rest(&FIVE[3..], 100.0, true, 130).0, FIVE);
 }

@@ -73,15 +73,51 @@ fn an_untroubled_record_needs_no_excuse() {
 
 #[test]
 fn each_wait_with_a_cause_is_counted_once_for_each_peer() {
-    for (back, wait, excuse) in
-        [(&FIVE[3..], Wait::State, Excuse::NoState), (&FIVE[2..], Wait::Quorum, Excuse::NoQuorum)]
-    {
+    for (back, wait, excuse) in [
+        (&FIVE[3..], Wait::State, Excuse::NoState),
+        (&FIVE[2..4], Wait::Quorum, Excuse::NoQuorum),
+        (&FIVE[2..], Wait::Quorum, Excuse::EnoughToConfirm),
+    ] {
         let mut script = blackout(back);
         script.all(53.0, back, Entry::Waiting { wait: Some(wait) });
         [120.0, 130.0].into_iter().for_each(|t| end(&mut script, t));
         let (_, used) = examine(&script.record());
         assert_eq!(Vec::from_iter(used.iter().map(|it| (it.excuse, it.count))), [(excuse, back.len())]);
     }
+}
+
+#[test]
+fn a_wait_for_voters_has_a_proof_only_if_they_went_without_a_word() {
+    for (how, excuse) in [(Exit::Kill, Excuse::NoQuorum), (Exit::Quit, Excuse::VotersQuit)] {
+        let mut script = blackout(&FIVE[2..4]);
+        for line in script.lines.iter_mut().filter(|line| matches!(line.entry, Entry::Offline { .. })) {
+            line.entry = Entry::Offline { how };
+        }
+        script.all(53.0, &FIVE[2..4], Entry::Waiting { wait: Some(Wait::Quorum) });
+        end(&mut script, 130.0);
+        assert_eq!(excuses(&script), [excuse]);
+    }
+}
+
+#[test]
+fn a_wait_beside_voters_who_have_lost_their_votes_has_a_proof_only_if_one_that_remembers_is_away() {
+    for (back, excuse) in [(&FIVE[..4], Excuse::NoQuorum), (FIVE, Excuse::VotesLost)] {
+        let mut script = blackout(back);
+        script.all(51.5, &FIVE[1..4], Entry::Offline { how: Exit::Wipe });
+        script.all(52.5, &FIVE[1..4], Entry::VoteFile { id: 2 });
+        script.all(53.0, back, Entry::Waiting { wait: Some(Wait::Quorum) });
+        end(&mut script, 130.0);
+        assert_eq!(excuses(&script), [excuse]);
+    }
+}
+
+#[test]
+fn a_wait_for_voters_who_are_there_with_full_disks_has_no_proof() {
+    let mut script = blackout(FIVE);
+    script.all(52.5, &FIVE[3..], Entry::DiskFull { on: true });
+    script.all(53.0, FIVE, Entry::Waiting { wait: Some(Wait::Quorum) });
+    end(&mut script, 130.0);
+    assert_eq!(excuses(&script), [Excuse::VotersCannotWrite]);
 }
 
 #[test]
@@ -130,7 +166,7 @@ fn they_are_excused_if_one_of_the_three_was_away_then_and_not_if_it_restarts_lat
 fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
     for (script, excuse, issue) in [
         (two_voters_gone(Exit::Kill, Exit::Kill), Excuse::VotersAway, None),
-        (two_voters_gone(Exit::Quit, Exit::Kill), Excuse::VotersNotReplaced, Some("HANG 4")),
+        (two_voters_gone(Exit::Quit, Exit::Kill), Excuse::VotersQuit, Some("HANG 2100")),
         (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
         (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
         (behind_on_a_full_disk(), Excuse::CannotMark, Some("LIMIT 570")),
@@ -141,8 +177,8 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
 }
 
 #[test]
-fn unsaved_epochs_that_only_an_absent_holder_has_are_given_up_with_no_excuse() {
-    assert_eq!(excuses(&blackout_whose_holder_stays_away()), []);
+fn unsaved_epochs_that_only_an_absent_holder_has_are_given_up_and_counted() {
+    assert_eq!(excuses(&blackout_whose_holder_stays_away()), [Excuse::UnsavedGivenUp]);
 }
 
 #[test]
@@ -205,7 +241,7 @@ fn a_saved_checkpoint_that_an_order_keeps_is_not_given_up_by_it() {
     script.all(54.0, FIVE, answer);
     let (violations, used) = examine(&script.record());
     assert!(violations.iter().any(|it| it.evidence.contains("has abandoned")), "{violations:?}");
-    assert!(used.iter().all(|it| it.excuse != Excuse::GivenUpByOrder), "{used:?}");
+    assert!(used.iter().all(|it| it.excuse != Excuse::GivenUpByRecovery), "{used:?}");
 }
 
 #[test]
