@@ -171,7 +171,7 @@ def hours_and_pauses(swarm: Swarm) -> None:
     swarm.start([sleeper])
     swarm.command("pause", "--leave", "--dir", str(swarm.disk(pauser)), on=pauser)
     swarm.hold(LEAVING_S)
-    with swarm.expecting("shut out", [pauser]):
+    with swarm.expecting("paused", [pauser]):
         with swarm.expecting("absence", [pauser]):
             swarm.hold(ends + LEAVING_S - time.time())
             with swarm.expecting("absence", [sleeper]):

@@ -13,6 +13,8 @@ KILL_COST = 0.005
 NEARLY_ALL = 0.8
 """A peer leaves "just short" of its cap. Its machine has then moved at least this share of it."""
 AVERAGE_S = 10
+START_USES = 32
+"""A paused trainer that is started again uses the network about 16 times, by LATE 1950. A download takes thousands."""
 
 
 def _spans(history: History, what: str) -> list[Event]:
@@ -49,14 +51,14 @@ def samples_count_only_while_their_peer_takes_part(history: History) -> Iterator
     for span in _spans(history, "counted"):
         if missing := set(span["peers"]) - history.contributors_between(span["since"], span["t"]):
             yield f"no sample of peers {sorted(missing)} counted from {span['since']:.1f} s to {span['t']:.1f} s"
-    for span in _spans(history, "shut out") + _spans(history, "absence"):
+    for span in _spans(history, "shut out") + _spans(history, "absence") + _spans(history, "paused"):
         if counted := history.contributors_between(span["since"], span["t"]).intersection(span["peers"]):
             yield f"samples of peers {counted} counted in the {span['what']} of {span['since']:.1f} s"
 
 
 def an_absent_peer_moves_no_data(history: History) -> Iterator[str]:
-    for span in _spans(history, "absence"):
-        if any(span["uses"]):
+    for span in _spans(history, "absence") + _spans(history, "paused"):
+        if max(span["uses"], default=0) > (START_USES if span["what"] == "paused" else 0):
             yield f"from {span['since']:.1f} s peers {span['peers']} had {span['uses']} datagrams and connections"
 
 

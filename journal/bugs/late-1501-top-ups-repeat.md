@@ -1,6 +1,6 @@
 # LATE 1501: one epoch's second uploads caused the next one's
 
-**Fixed.** That holds where epochs are planned, which needs a codec with several formats and version 3003.
+**Narrowed.** On some seeds second uploads still reach a third epoch, which has not been traced. The fix holds where epochs are planned, which needs a codec with several formats and version 3003.
 
 ## How it showed
 
@@ -17,4 +17,4 @@ What was set aside waits for the rest of its epoch's samples, and top-ups are as
 
 ## Tests
 
-`one_epochs_second_uploads_do_not_cause_the_next_ones`, in `crates/lab/tests/uneven.rs`.
+`one_epochs_second_uploads_do_not_cause_the_next_ones`, in `crates/lab/tests/uneven.rs`. `nor_do_they_on_other_seeds`, beside it, is an expected failure.

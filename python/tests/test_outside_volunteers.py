@@ -43,6 +43,7 @@ def test_spans_that_are_as_promised_pass():
     span(story, "no saves", [], 9, saves=False)
     span(story, "counted", PEERS)
     span(story, "absence", [3])
+    span(story, "paused", [3], uses=16)
     meter(story, 100, max_monthly_bytes=4000, max_upload_bytes_per_s=100)
     assert not found(story, SPAN_CHECKS)
 
@@ -58,6 +59,8 @@ def test_spans_that_are_as_promised_pass():
         (lambda it: span(it, "shut out", [1]), "samples_count_only_while_their_peer_takes_part"),
         (lambda it: span(it, "absence", [1]), "samples_count_only_while_their_peer_takes_part"),
         (lambda it: span(it, "absence", [3], uses=1), "an_absent_peer_moves_no_data"),
+        (lambda it: span(it, "paused", [3], uses=33), "an_absent_peer_moves_no_data"),
+        (lambda it: span(it, "paused", [1]), "samples_count_only_while_their_peer_takes_part"),
         (lambda it: meter(it, 112, max_monthly_bytes=4000), "caps_are_kept"),
         (lambda it: meter(it, 70, max_monthly_bytes=4000), "caps_are_kept"),
         (lambda it: meter(it, 120, max_upload_bytes_per_s=100), "caps_are_kept"),

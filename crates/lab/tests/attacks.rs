@@ -16,7 +16,7 @@ const SWARM: &str = "
     ]";
 
 /// What happens to the two rogues, and what else that needs to be dangerous.
-fn scenario(deed: &str, how: Attack, is_open: bool) -> Scenario {
+fn scenario(deed: &str, how: Attack, is_open: bool, seed: u64) -> Scenario {
     let (also, set) = match how {
         // While a quorum is in touch, no run follows a forgery.
         Attack::ForgeSeal => (
@@ -28,16 +28,20 @@ fn scenario(deed: &str, how: Attack, is_open: bool) -> Scenario {
         _ => ("", &[][..]),
     };
     let text = format!("{SWARM}\nevent = [{{ at_s = 20, class = 'rogue', count = 2, {deed} }}, {also}]");
-    let overrides = set.iter().map(|it| it.to_string()).chain([format!("run.open={is_open}")]);
+    let overrides = set.iter().map(|it| it.to_string()).chain([format!("run.open={is_open}"), format!("seed={seed}")]);
     Scenario::parse(&text, &Vec::from_iter(overrides)).unwrap()
 }
 
-/// The reports of a run with the attack, and of one whose rogues just leave.
-fn play(how: Attack, is_open: bool) -> [Report; 2] {
-    [format!("do = 'attack', how = '{how}'"), "do = 'kill'".into()]
-        .map(|deed| sim::play(&scenario(&deed, how, is_open), &Options::default()).report)
+/// The reports of a run with the attack, and of one whose rogues just leave. What `garble` does is left to chance, so it is
+/// held to its line on several seeds.
+fn plays(how: Attack, is_open: bool) -> impl Iterator<Item = [Report; 2]> {
+    (1..=if how == Attack::Garble { 6 } else { 1 }).map(move |seed| {
+        [format!("do = 'attack', how = '{how}'"), "do = 'kill'".into()]
+            .map(|deed| sim::play(&scenario(&deed, how, is_open, seed), &Options::default()).report)
+    })
 }
 
+#[derive(Clone, Copy)]
 enum Harm {
     /// A violation has one of these in its evidence.
     Breaks(&'static [&'static str]),
@@ -52,8 +56,7 @@ fn is_held_up(attacked: &Report, honest: &Report) -> bool {
     attacked.epoch_s.max > f64::min(1.25 * honest.epoch_s.max, 2.0 * honest.epoch_s.p50)
 }
 
-fn harms_a_closed_run(how: Attack, harm: Harm) {
-    let [attacked, honest] = play(how, false);
+fn harms_a_closed_run(harm: Harm, [attacked, honest]: [Report; 2]) {
     assert!(honest.passed() && honest.attacks.is_none(), "{honest}");
     assert!(attacked.crashed.is_empty() && attacked.events_missed.is_empty(), "{attacked}");
     let is_done = match harm {
@@ -66,8 +69,7 @@ fn harms_a_closed_run(how: Attack, harm: Harm) {
     assert!(is_done, "{attacked}\n{honest}");
 }
 
-fn spares_an_open_run(how: Attack) {
-    let [attacked, honest] = play(how, true);
+fn spares_an_open_run(how: Attack, [attacked, honest]: [Report; 2]) {
     assert!(honest.passed(), "{honest}");
     assert!(attacked.passed() && attacked.attacks.is_some() && attacked.checkpoints_saved >= 3, "{attacked}");
     assert!(attacked.epochs_per_hour >= 0.9 * honest.epochs_per_hour, "{attacked}\n{honest}");
@@ -81,12 +83,12 @@ macro_rules! attacks {
 
             #[test]
             fn harms_a_run_that_trusts_everybody() {
-                harms_a_closed_run(Attack::$how, $harm);
+                plays(Attack::$how, false).for_each(|reports| harms_a_closed_run($harm, reports));
             }
 
             #[test]
             fn does_no_harm_as_a_strangers() {
-                spares_an_open_run(Attack::$how);
+                plays(Attack::$how, true).for_each(|reports| spares_an_open_run(Attack::$how, reports));
             }
         }
     )*};

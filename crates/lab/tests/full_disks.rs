@@ -38,7 +38,7 @@ fn an_address_that_came_while_the_disk_was_full_is_written_down_afterwards() {
 
 /// An update takes 4 s of the server's uplink, and the state 12 s. So a peer that no seal waits for falls ever further behind.
 pub fn beside_a_busy_server(full_for_s: u32) -> impl Iterator<Item = Played> {
-    beside_a_busy_server_with(full_for_s, false, 8.0)
+    [false, true].into_iter().flat_map(move |overtaking| beside_a_busy_server_with(full_for_s, overtaking, 8.0))
 }
 
 /// A line that carries 8 Mbit/s beside its packets' headers. The server's uplink alone then allows 17 seals.

@@ -150,7 +150,7 @@ fn no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there() {
 
 /// When owners are found gone, in six plays. In each, another of six owners falls asleep a minute into an upload, while
 /// everybody's heartbeats wait behind chunks for ten seconds.
-fn replacements_among_thin_uplinks(seed: u64) -> [Vec<f64>; 6] {
+fn replacements_among_thin_uplinks(seed: u64, overtaking: bool) -> [Vec<f64>; 6] {
     let link = "count = 1, samples_per_s = 3, up_mbit = 2, down_mbit = 100, latency_ms = 20";
     let names = ["a", "b", "c", "d", "e", "f"];
     let classes = names.map(|name| format!("{{ name = '{name}', {link} }}")).join(", ");
@@ -158,7 +158,7 @@ fn replacements_among_thin_uplinks(seed: u64) -> [Vec<f64>; 6] {
         let text = format!(
             "seed = {seed}
             duration_s = 150
-            overtaking = false
+            overtaking = {overtaking}
             run = {{ target_samples = 800, padding_mb = 40, checkpoint_every = 2 }}
             class = [{classes}]
             event = [{{ at_s = 60, do = 'sleep', class = '{sleeper}', for_s = 3000 }}]"
@@ -172,10 +172,12 @@ fn replacements_among_thin_uplinks(seed: u64) -> [Vec<f64>; 6] {
 /// The sixth is the group's host, who cannot note that it was replaced.
 #[test]
 fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_other_is() {
-    let plays = replacements_among_thin_uplinks(1);
-    let is_prompt = |times: &&Vec<f64>| !times.is_empty() && times.iter().all(|t| (60.0..70.0).contains(t));
-    assert!(plays.iter().filter(is_prompt).count() >= 5, "{plays:?}");
-    assert!(plays.iter().flatten().all(|t| (60.0..70.0).contains(t)), "{plays:?}");
+    for overtaking in [false, true] {
+        let plays = replacements_among_thin_uplinks(1, overtaking);
+        let is_prompt = |times: &&Vec<f64>| !times.is_empty() && times.iter().all(|t| (60.0..70.0).contains(t));
+        assert!(plays.iter().filter(is_prompt).count() >= 5, "{plays:?}");
+        assert!(plays.iter().flatten().all(|t| (60.0..70.0).contains(t)), "{plays:?}");
+    }
 }
 
 /// One seed in ten has that, so this plays until it finds one.
@@ -183,7 +185,7 @@ fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_o
 #[should_panic(expected = "known issue LATE 13")]
 fn no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks() {
     for seed in 1..40 {
-        let plays = replacements_among_thin_uplinks(seed);
+        let plays = replacements_among_thin_uplinks(seed, false);
         assert!(plays.iter().flatten().all(|&t| t < 70.0), "known issue LATE 13: seed {seed}: {plays:?}");
     }
 }
@@ -209,11 +211,13 @@ fn a_checkpoint_is_saved_within_a_minute_though_its_update_spreads_for_longer() 
 #[test]
 fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
     let first = [(2, 450), (7, 1400), (9, 2400), (10, 2400), (8, 2400), (1, 2400), (3, 2400), (4, 2400)];
-    first.into_par_iter().chain((11..30).into_par_iter().map(|seed| (seed, 2400))).for_each(|(seed, duration_s)| {
+    let all = first.into_iter().chain((11..30).map(|seed| (seed, 2400)));
+    let plays = Vec::from_iter(all.map(|play| (play, false)).chain(first.map(|play| (play, true))));
+    plays.into_par_iter().for_each(|((seed, duration_s), overtaking)| {
         let text = format!(
             "seed = {seed}
             duration_s = {duration_s}
-            overtaking = false
+            overtaking = {overtaking}
             run = {{ target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 1 }}
             class = [{{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 }},
                      {{ name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }}]"

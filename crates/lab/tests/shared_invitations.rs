@@ -94,14 +94,23 @@ fn once_four_invitations_have_met_one_of_them_gains_no_votes_when_the_others_lea
     }
 }
 
+/// Four invitations have met, and two of them stay, with seven machines. The steward is machine 0.
+fn assert_two_invitations_save_without(leaver: usize) {
+    let steps = [("join", vec![8]), ("quit", vec![8]), ("quit", vec![leaver])];
+    let played = play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &steps);
+    assert!(saves_after(&played, 4), "known issue HANG 24: each of the two has one vote, and it takes three");
+}
+
 #[test]
 #[should_panic(expected = "known issue HANG 24")]
 fn saving_goes_on_when_four_invitations_have_met_and_two_stay_with_seven_machines() {
-    let saves = [0, 1].map(|leaver| {
-        let steps = [("join", vec![8]), ("quit", vec![8]), ("quit", vec![leaver])];
-        saves_after(&play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &steps), 4)
-    });
-    assert_eq!(saves, [true; 2], "known issue HANG 24: each of the two has one vote, and it takes three");
+    assert_two_invitations_save_without(1);
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 24")]
+fn and_if_the_steward_is_not_one_of_the_two() {
+    assert_two_invitations_save_without(0);
 }
 
 /// The first four of these machines are online, and the invitations name them. One of those always stays, and so do

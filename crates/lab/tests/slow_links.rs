@@ -4,17 +4,14 @@ use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Options, Played};
 
-/// Two groups whose every uplink is full for much of each epoch, and then `event`.
-fn play(event: &str) -> Played {
-    play_seed(1, event)
-}
-
-fn play_seed(seed: u64, event: &str) -> Played {
+/// Two groups whose every uplink is full for much of each epoch, and then `event`. Without `overtaking`, messages wait
+/// behind chunks.
+fn play(seed: u64, overtaking: bool, event: &str) -> Played {
     let text = format!(
         r#"
         seed = {seed}
         duration_s = 120
-        overtaking = false # so that messages wait behind chunks
+        overtaking = {overtaking}
         run = {{ target_samples = 2048, padding_mb = 20, checkpoint_every = 10, staleness = 1 }}
         class = [
             {{ name = "strong", count = 10, samples_per_s = 3.0, up_mbit = 200, down_mbit = 400, latency_ms = 10 }},
@@ -29,7 +26,7 @@ fn play_seed(seed: u64, event: &str) -> Played {
 }
 
 /// The sizes of the groups in every epoch after the second must add up to everyone.
-fn assert_nobody_lost_a_seat(played: &Played) {
+fn assert_all_are_seated(played: &Played) {
     let mut seated = std::collections::BTreeMap::<u64, u32>::new();
     for line in played.lines.iter().filter(|line| line.t > 0.0) {
         match line.entry {
@@ -41,25 +38,32 @@ fn assert_nobody_lost_a_seat(played: &Played) {
     assert!(seated.len() >= 4 && seated.values().all(|&heads| heads == 50), "{seated:?}");
 }
 
+fn assert_nobody_loses_a_seat(seed: u64, event: &str) {
+    [false, true].into_iter().for_each(|overtaking| assert_all_are_seated(&play(seed, overtaking, event)));
+}
+
 #[test]
 fn a_peer_whose_link_is_full_is_not_taken_for_dead() {
-    assert_nobody_lost_a_seat(&play(""));
+    assert_nobody_loses_a_seat(1, "");
 }
 
 #[test]
 fn a_peer_whose_link_slows_tenfold_in_mid_round_is_not_taken_for_dead() {
     for (pick, up_mbit, down_mbit) in [("random", 2, 20), ("busiest", 20, 40), ("decider", 20, 40)] {
         let class = if pick == "random" { "weak" } else { "strong" };
-        assert_nobody_lost_a_seat(&play(&format!(
-            r#"{{ at_s = 30, do = "throttle", count = 1, class = "{class}", pick = "{pick}", during = "averaging", up_mbit = {up_mbit}, down_mbit = {down_mbit} }}"#
-        )));
+        assert_nobody_loses_a_seat(
+            1,
+            &format!(
+                r#"{{ at_s = 30, do = "throttle", count = 1, class = "{class}", pick = "{pick}", during = "averaging", up_mbit = {up_mbit}, down_mbit = {down_mbit} }}"#
+            ),
+        );
     }
 }
 
 #[test]
 fn a_peer_that_drops_its_queues_just_before_a_seal_keeps_its_seat() {
     let event = r#"{ at_s = 30, do = "throttle", count = 1, class = "strong", pick = "decider", during = "averaging", up_mbit = 20, down_mbit = 40 }"#;
-    (2..=7).for_each(|seed| assert_nobody_lost_a_seat(&play_seed(seed, event)));
+    (2..=7).for_each(|seed| assert_nobody_loses_a_seat(seed, event));
 }
 
 #[test]

@@ -146,8 +146,25 @@ fn newcomers_behind_a_thin_founder_share_one_copy_of_a_small_state() {
 
 #[test]
 fn one_epochs_second_uploads_do_not_cause_the_next_ones() {
+    let epochs = epochs_with_second_uploads(1);
+    assert!((1..=2).contains(&epochs), "{epochs} epochs have second uploads");
+}
+
+/// One seed in six has a third, so this plays until it finds one.
+#[test]
+#[should_panic(expected = "known issue LATE 1501")]
+fn nor_do_they_on_other_seeds() {
+    for seed in 2..=50 {
+        let epochs = epochs_with_second_uploads(seed);
+        assert!(epochs <= 3, "seed {seed}: {epochs} epochs");
+        assert!(epochs <= 2, "known issue LATE 1501: seed {seed}");
+    }
+}
+
+/// In how many epochs some peer uploads twice, after the only fast link has gone.
+fn epochs_with_second_uploads(seed: u64) -> usize {
     let Played { report, lines, .. } = played(&format!(
-        "seed = 1
+        "seed = {seed}
         duration_s = 400
         run = {{ target_samples = 600, {} }}
         class = [{{ name = 'fibre', count = 1, {FIBRE} }}, {{ name = 'cable', count = 3, {CABLE} }},
@@ -163,7 +180,8 @@ fn one_epochs_second_uploads_do_not_cause_the_next_ones() {
             repeated_in.insert(offer.epoch);
         }
     }
-    assert!(report.passed() && (1..=2).contains(&repeated_in.len()), "{repeated_in:?}: {report}");
+    assert!(report.passed(), "seed {seed}: {report}");
+    repeated_in.len()
 }
 
 #[test]

@@ -124,18 +124,23 @@ fn a_replica_gets_the_same_bits_on_every_machine_and_the_stored_settings_keep_th
 
 /// Checks that every code leads to nearly the weights that exact steps do.
 fn assert_codes_follow_exact_steps(model: &Model, steps: u64) {
+    assert_eq!(codes_that_stray(model, steps, ORDER.seed), []);
+}
+
+/// The codes that end 6% or more from the weights of exact steps, with how far, if they are drawn from this seed.
+fn codes_that_stray(model: &Model, steps: u64, code_seed: u64) -> Vec<(Format, f32)> {
     let after = |format| {
         let (mut run, steady) = (Run::new(model, format), noise(model.parameters(), 0));
+        run.order.seed = code_seed;
         for seed in 1..=steps {
             run.step(&Vec::from_iter(noise(model.parameters(), seed).iter().zip(&steady).map(|(a, b)| a / 4.0 + b)));
         }
         run.weights()
     };
     let exact = after(Format::F32);
-    for format in Format::ALL.into_iter().filter(|format| update_formats().contains(format)) {
-        let error = rms(after(format).iter().zip(&exact).map(|(a, b)| a - b)) / rms(exact.clone());
-        assert!(error < 0.06, "{format:?} is off by {error}");
-    }
+    let error = |format| rms(after(format).iter().zip(&exact).map(|(a, b)| a - b)) / rms(exact.clone());
+    let formats = Format::ALL.into_iter().filter(|format| update_formats().contains(format));
+    formats.map(|format| (format, error(format))).filter(|(_, error)| !(..0.06).contains(error)).collect()
 }
 
 #[test]
@@ -152,6 +157,16 @@ fn with_the_defaults_a_codes_error_does_not_pile_up() {
 #[test]
 fn nor_is_it_over_that_bound_after_a_hundred_steps() {
     assert_codes_follow_exact_steps(&with_the_defaults(), 100);
+}
+
+#[test]
+#[should_panic(expected = "known issue CHECK 572")]
+fn whatever_the_codes_seed() {
+    for seed in 1..=16 {
+        let strays = codes_that_stray(&with_the_defaults(), 100, seed);
+        assert!(strays.iter().all(|(_, error)| *error < 0.07), "seed {seed}: {strays:?}");
+        assert!(strays.is_empty(), "known issue CHECK 572: seed {seed}: {strays:?}");
+    }
 }
 
 fn with_the_defaults() -> Model {
