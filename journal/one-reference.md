@@ -50,7 +50,7 @@ One run each of a two-layer GPT-2 with dropout, on 2,000 padded rows in batches 
 
 Each stored seal has the reference. It is not sent to a peer that has the parent, and such a folder is in format 9. A loss with noise takes about 200 more rows at a start.
 A run with no fingerprint also pays what [one with it](checking-rows.md#measured) does: a pass over the rows at a peer's first start, and a copy of the trained weights on the host during the comparison. Ranks above 0 make that pass at every start.
-Offers have been tried on real peers in one group only. The simulator's trainers make none.
+In a roster of 55 real peers, which makes two groups, 54 offered two sets of rows at once. All with one set were refused within 0.7 s, and the next seal had the other. The simulator's trainers make no offers, so no storm has played them.
 
 ## Runs from before version 3004
 
