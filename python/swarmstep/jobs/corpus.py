@@ -2,7 +2,7 @@
 
 import glob
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import takewhile
@@ -15,8 +15,11 @@ from .texts import SUFFIXES
 from .unpacking import suffix
 
 ALL_SPLITS = "all"
-_SYSTEM_FOLDERS = ("$recycle.bin", "recycler", "system volume information", "lost+found", "#recycle", "__macosx")
-"""These are hidden, although their names do not begin with a dot."""
+_SYSTEM_FOLDERS = (
+    *("$recycle.bin", "recycler", "system volume information", "lost+found", "#recycle", "__macosx"),
+    *("_temporary", "_delta_log", "_spark_metadata"),
+)
+"""These are hidden, although their names do not begin with a dot. The last three are Spark's."""
 _ABOUT_THE_DATA = re.compile(
     r"(readme|licen[cs]e)([-_.].*)?|(copying|notice|changelog|citation|requirements|dataset_card)\.(md|txt)", re.I
 )
@@ -36,14 +39,18 @@ class Matches:
 
     folder: Path
     paths: list[Path]
+    subset: splits.Subset | None = None
 
 
-def files(paths: Iterable[Path | Matches], split: str | None, try_reading: Callable[[Path], object]) -> list[Path]:
+def files(
+    paths: Iterable[Path | Matches], subset: str | None, split: str | None, try_reading: Callable[[Path], object]
+) -> list[Path]:
     """These files, and those in these folders or of these patterns that have text, each once.
 
     With no `split`, validation and test files are read only if they are named, or if there is nothing else.
+    `try_reading` gives the beginning of a file's text, if that is cheap to get.
     """
-    search = _Search(try_reading)
+    search = _Search(subset, try_reading)
     for path in paths:
         search.take(path)
     found = search.of_split(split)
@@ -70,11 +77,12 @@ def _some(paths: list[Path]) -> str:
 
 
 class _Search:
-    def __init__(self, try_reading: Callable[[Path], object]) -> None:
+    def __init__(self, subset: str | None, try_reading: Callable[[Path], object]) -> None:
         self.passed_over = defaultdict[str, list[Path]](list)
         self._try_reading, self._seen, self._named = try_reading, set[Path](), set[Path]()
         # Each file, with the folder that it was found from.
         self._found: dict[Path, Path] = {}
+        self._subset, self._subset_of = subset, dict[Path, splits.Subset | None]()
 
     def take(self, path: Path | Matches) -> None:
         if isinstance(path, Matches):
@@ -82,7 +90,12 @@ class _Search:
         elif not path.exists():
             self._take_matches(_matches(path.expanduser()))
         elif path.is_dir():
-            self._take_folder(path)
+            # A clone may have only some of its card's subsets.
+            subsets = [it for it in splits.subsets(path) if it.files(path)]
+            if (self._subset and subsets) or any(it.has_training_files(path) for it in subsets):
+                self._take_clone(path, splits.choose(subsets, self._subset, str(path)))
+            else:
+                self._take_folder(path)
         elif self._is_new(path):
             self._found[path] = path.parent
             self._named.add(path)
@@ -92,26 +105,65 @@ class _Search:
         if any(suffix(it) in _SURELY_DATA for it in self._found):
             for about in self._about_the_data(list(self._found), None):
                 del self._found[about]
-        shown, taken = splits.of_each(self._found), list[Path]()
-        of_file = {file: shown.get(file, splits.TRAIN) for file in self._found}
-        takes_all = wanted == ALL_SPLITS or (wanted is None and splits.TRAIN not in of_file.values())
-        for file, split in of_file.items():
-            if takes_all or split == (wanted or splits.TRAIN) or (wanted is None and file in self._named):
-                taken.append(file)
-            else:
+        of_file, taken = dict[Path, str](), set[Path]()
+        for folder, inside in self._by_folder().items():
+            of_file |= splits.of_each(inside, folder, self._subset_of.get(folder))
+        there = set(of_file.values())
+        # A card's splits may all have names of their own.
+        usual = {splits.TRAIN} & there or there.difference(splits.NAMES) or there
+        for file in self._found:
+            split = of_file.get(file)
+            if wanted in (ALL_SPLITS, split or "") or (wanted is None and (split in usual or file in self._named)):
+                taken.add(file)
+            elif split in splits.NAMES:
                 self.passed_over[f"the {split} split (which --split {split} reads)"].append(file)
+            else:
+                self.passed_over["what is in none of the usual splits (which is read if you name it)"].append(file)
         if not taken:
-            there = " and ".join(sorted(set(of_file.values())))
-            raise JobError(f"no file is of the {wanted} split, only of {there}: name the files themselves")
+            named = " and ".join(sorted(there))
+            raise JobError(f"no file is of the {wanted} split, only of {named}: name the files themselves")
+        taken -= self._in_second_formats([it for it in self._found if it in taken and it not in self._named])
+        chosen = [it for it in self._found if it in taken]
         if wanted is None and (
-            held := [it for it in taken if of_file[it] != splits.TRAIN or splits.seems_held_out(it)]
+            held := [it for it in chosen if of_file.get(it) in splits.HELD_OUT or splits.seems_held_out(it)]
         ):
             say(f"Note: the shards have {_some(held)}, which seems to be meant for validation or testing.")
-        return taken
+        return chosen
+
+    def _by_folder(self) -> dict[Path, list[Path]]:
+        inside = defaultdict[Path, list[Path]](list)
+        for file, folder in self._found.items():
+            inside[folder].append(file)
+        return inside
+
+    def _in_second_formats(self, files: list[Path]) -> set[Path]:
+        """Where a data set has its training files in several formats that begin with one text, all but the first's."""
+        formats = defaultdict[tuple[Path, str], list[Path]](list)
+        for file in filter(splits.is_named_for_training, files):
+            formats[self._found[file], suffix(file)].append(file)
+        kinds, seen, again = Counter(folder for folder, _ in formats), set[object](), list[Path]()
+        for (folder, _), parts in formats.items():
+            if kinds[folder] > 1 and (start := self._try_reading(parts[0])):
+                again += parts * ((folder, start) in seen)
+                seen.add((folder, start))
+        if again:
+            self.passed_over["the same text in another format"] += again
+        return set(again)
+
+    def _take_clone(self, folder: Path, subset: splits.Subset) -> None:
+        """As the hub does, it takes what the card lists."""
+        listed = subset.files(folder)
+        others = set(self._walk(folder)).difference(listed)
+        if unlisted := sorted(it for it in others if suffix(it) in SUFFIXES and not _ABOUT_THE_DATA.fullmatch(it.name)):
+            self.passed_over[f"what the card does not list for the subset {subset.name}"] += unlisted
+        self._take_matches(Matches(folder, [it for it in listed if suffix(it) in SUFFIXES] or listed, subset))
 
     def _take_matches(self, matches: Matches) -> None:
+        self._subset_of[matches.folder] = matches.subset
         for path in matches.paths:
-            if path.is_dir():
+            if any(part.lower() in _SYSTEM_FOLDERS for part in path.relative_to(matches.folder).parts):
+                self.passed_over["what is hidden"].append(path)
+            elif path.is_dir():
                 self._take_folder(path, matches.folder)
             elif self._is_new(path):
                 self._found[path] = matches.folder
@@ -144,20 +196,19 @@ class _Search:
 
     def _readable(self, texts: list[Path]) -> list[Path]:
         """Leaves out the JSON and CSV files that have no text, unless they are plainly parts of the data set."""
-        problems: dict[Path, JobError] = {}
+        problems: dict[Path, records.NoText] = {}
         for file in (it for it in texts if it.suffix.lower() in _MAY_BE_NO_DATA):
             unpacking.refuse_pointer(file)
             try:
                 self._try_reading(file)
-            except JobError as problem:
+            except records.NoText as problem:
                 problems[file] = problem
         if not problems:
             return texts
         sound = [it for it in texts if it not in problems]
         kinds = {_without_numbers(it) for it in sound}
         parts = [it for it in problems if _without_numbers(it) in kinds]
-        by_name = splits.of_each({it: it.parent for it in problems})
-        parts += [it for it, split in by_name.items() if split == splits.TRAIN]
+        parts += filter(splits.is_named_for_training, problems)
         if parts or not sound:
             raise problems[max(parts or problems, key=lambda it: it.stat().st_size)]
         self.passed_over["JSON and CSV files that have no such --column"] += problems

@@ -9,14 +9,13 @@ from urllib.parse import unquote
 from ..errors import JobError
 from . import extras, splits
 from .corpus import Matches
-from .terminal import first_line, say
+from .terminal import first_line
 
 _ADDRESS = re.compile(
     r"(hf://|https://huggingface\.co/)datasets/(?P<name>\w[\w.-]*/\w[\w.-]*)"
     r"((@|(?<!^hf:)/(tree|blob|resolve)/)(?P<revision>refs/convert/\w+|refs/pr/\d+|[^/]+))?(/(?P<within>.*))?"
 )
 _CARD = "README.md"
-_MOST_SUBSETS_NAMED = 12
 
 
 def is_address(word: str) -> bool:
@@ -52,7 +51,7 @@ class DataSet:
 
     def matches(self, subset: str | None) -> Matches:
         """What the address names, or else the subset, or else the data set's default."""
-        folder, subsets = self._folder, {it.name: it for it in splits.subsets(self._folder)}
+        folder, subsets, chosen = self._folder, splits.subsets(self._folder), None
         if self._within and subset:
             raise JobError("give either --subset, or a path after the data set's name")
         if self._within:
@@ -61,17 +60,11 @@ class DataSet:
         elif not subsets and not subset:
             paths = [folder] if self.files else []
         else:
-            usual = [name for name, it in subsets.items() if it.is_default or len(subsets) == 1]
-            if (chosen := subsets.get(subset or next(iter(usual), ""))) is None:
-                names = ", ".join(list(subsets)[:_MOST_SUBSETS_NAMED]) + ", ..." * (len(subsets) > _MOST_SUBSETS_NAMED)
-                raise JobError(f"choose a --subset of {self._name}, which has {names or 'none'}")
-            if len(subsets) > 1:
-                say(f"Reading the subset {chosen.name} of {self._name}, which has {len(subsets):,}.")
-            paths = sorted({file for _, pattern in chosen.patterns for file in splits.matching(folder, pattern)})
-            paths = [it for it in paths if not any(part.startswith(".") for part in it.relative_to(folder).parts)]
+            chosen = splits.choose(subsets, subset, self._name)
+            paths = chosen.files(folder)
         if not paths:
             raise JobError(f"{self._name} has no {self._within or 'data files'}")
-        return Matches(folder, paths)
+        return Matches(folder, paths, chosen)
 
     def download(self, file: Path) -> None:
         name = file.relative_to(self._folder).as_posix()

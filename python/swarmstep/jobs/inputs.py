@@ -10,7 +10,7 @@ from multiprocessing.pool import ThreadPool
 from pathlib import Path
 
 from ..errors import JobError
-from . import corpus, hub
+from . import corpus, hub, splits
 
 _MOST_BYTES_OF_SETTINGS = 1_000_000
 """A larger file on the hub is taken for data, without being fetched to see."""
@@ -29,16 +29,17 @@ def find(
     words: list[str], subset: str | None, split: str | None, try_reading: Callable[[Path], object], scratch: Path
 ) -> list[Input]:
     data_sets = {word: hub.DataSet(word, scratch) for word in words if hub.is_address(word)}
-    if subset and not data_sets:
-        raise JobError("--subset is for a data set on the hub: on this machine, name the subset's folder")
+    if subset and not data_sets and not any(splits.subsets(Path(word)) for word in words):
+        raise JobError("--subset is for a data set whose card lists subsets: otherwise name the subset's folder")
     remote = {file: Input(file, *facts, it) for it in data_sets.values() for file, facts in it.files.items()}
 
-    def try_any(file: Path) -> None:
-        if file not in remote or remote[file].size <= _MOST_BYTES_OF_SETTINGS:
-            try_reading(_fetch(remote[file]) if file in remote else file)
+    def try_any(file: Path) -> object:
+        if file not in remote:
+            return try_reading(file)
+        return try_reading(_fetch(remote[file])) if remote[file].size <= _MOST_BYTES_OF_SETTINGS else None
 
     paths = [data_sets[word].matches(subset) if word in data_sets else Path(word) for word in words]
-    return [remote.get(file) or _local(file) for file in corpus.files(paths, split, try_any)]
+    return [remote.get(file) or _local(file) for file in corpus.files(paths, subset, split, try_any)]
 
 
 def _local(file: Path) -> Input:

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from ..errors import JobError
 from . import extras, unpacking
@@ -25,13 +25,19 @@ _MOST_BAD = 0.1
 """A file with a larger share of bad lines is wrong as a whole: in its column or its encoding, say."""
 _FEWEST_JUDGED = 1000
 _MOST_BAD_NAMED = 10
+_HOLE = "\0" * 256
+"""What a download or a disk has left unwritten."""
 
 Values = Iterator[tuple[Any, str]]
 """Each value in the column, with its place for messages. A bad line's is a `JobError`."""
 
 
 class _CutShort(JobError):
-    """A last line that breaks off. Nobody can tell how much the file lacks."""
+    """A last line that breaks off, or a stretch of zeros. Nobody can tell how much the file lacks."""
+
+
+class NoText(JobError):
+    """Sound JSON or CSV, with no text in the column."""
 
 
 @dataclass
@@ -48,7 +54,7 @@ def documents(values: Values, path: Path, column: str, all_bad: BadLines) -> Ite
     def judge() -> None:
         if bad > _MOST_BAD * seen and (bad == seen or not all_bad.are_unlimited):
             more = f". That makes {bad:,} bad lines of {seen:,}, which --skip-bad-lines leaves out" * (bad < seen)
-            raise JobError(f"{named[0]}{more}")
+            raise type(named[0])(f"{named[0]}{more}")
 
     for value, place in values:
         seen += 1
@@ -63,7 +69,7 @@ def documents(values: Values, path: Path, column: str, all_bad: BadLines) -> Ite
             raise value
         else:
             if not isinstance(value, JobError):
-                value = JobError(f'{place}: "{column}" is no text, but {value!r:.40}: name another --column')
+                value = NoText(f'{place}: "{column}" is no text, but {value!r:.40}: name another --column')
             bad, all_bad.count, named = bad + 1, all_bad.count + 1, [*named, value][:_MOST_BAD_NAMED]
             if seen >= _FEWEST_JUDGED and not all_bad.are_unlimited:
                 judge()
@@ -97,20 +103,46 @@ def of_binary(path: Path, column: str) -> Values:
         with path.open("rb") as file:
             start = file.peek(8)
             if start.startswith(_PARQUET_MARK) or path.suffix.lower() == ".parquet":
-                table = arrow.parquet.ParquetFile(file, buffer_size=_READ_AHEAD_BYTES, pre_buffer=False)
+                table = arrow.parquet.ParquetFile(
+                    file, buffer_size=_READ_AHEAD_BYTES, pre_buffer=False, page_checksum_verification=True
+                )
                 schema, batches = table.schema_arrow, table.iter_batches(_ROWS_AT_ONCE, columns=[column])
             elif start.startswith(_ARROW_FILE_MARK):
                 table = arrow.ipc.open_file(file)
                 schema, batches = table.schema, map(table.get_batch, range(table.num_record_batches))
             else:
-                batches = arrow.ipc.open_stream(file)
-                schema = batches.schema
+                stream = arrow.ipc.open_stream(file)
+                schema, batches = stream.schema, _to_the_end(stream, file)
             if column not in schema.names:
                 raise _no_column(str(path), column, schema.names)
-            for number, value in enumerate(chain.from_iterable(it[column].to_pylist() for it in batches), 1):
-                yield value, f"{path}, row {number}"
+            if schema.names.count(column) > 1:
+                raise JobError(f'{path} has several columns that are named "{column}": give them names of their own')
+            for number, value in enumerate(chain.from_iterable(_listed(it[column]) for it in batches), 1):
+                place = f"{path}, row {number}"
+                yield _decoded(value, place) if isinstance(value, bytes) else value, place
     except (OSError, UnicodeError, arrow.ArrowException) as error:
         raise JobError(f"cannot read {path}, which may be damaged or cut short: {first_line(error)}") from error
+
+
+def _to_the_end(stream: Iterable[Any], file: IO[bytes]) -> Iterator[Any]:
+    """Arrow takes any four zero bytes for the end of a stream."""
+    yield from stream
+    if file.read(1):
+        raise OSError("it goes on after its last batch")
+
+
+def _listed(values: Any) -> Any:
+    try:
+        return values.to_pylist()
+    except UnicodeError:
+        return values.cast("large_binary").to_pylist()
+
+
+def _decoded(value: bytes, place: str) -> str | JobError:
+    try:
+        return value.decode()
+    except UnicodeError:
+        return JobError(f"{place} is not text in UTF-8")
 
 
 def of_json(lines: Iterator[str], path: Path, column: str, check: Callable[[str, str], object]) -> Values:
@@ -122,28 +154,39 @@ def of_json(lines: Iterator[str], path: Path, column: str, check: Callable[[str,
             continue
         place = f"{path}, line {number}"
         try:
-            check(line, place)
             records = json.loads(line)
+            check(line, place)
         except JobError as problem:
             records = problem
         except (RecursionError, ValueError) as error:
             # Only a first line may begin something that is spread over several.
             if is_first and re.match(r"\s*(\[|\{\s*$)" if may_spread else r"\s*(\[\s*(\{|$)|\{\s*$)", line):
                 whole, place = "".join([line, *(more for _, more in numbered)]), str(path)
-                check(whole, place)
                 try:
                     records = json.loads(whole)
                 except json.JSONDecodeError as later:
                     raise _no_json(path, number + later.lineno - 1, later) from None
-            elif line.endswith("\n"):
-                records = _no_json(path, number, error)
+                check(whole, place)
             else:
-                records = _CutShort(_no_json(path, number, error))
+                records = _no_json(path, number, error)
+                # A whole file that is not text has no sound line before this one.
+                if is_first or line.endswith("\n"):
+                    records = _problem_of(check, line, place) or records
+                if not line.endswith("\n") or _HOLE in line:
+                    records = _CutShort(records)
         is_first = False
         if isinstance(records, list):
             yield from (_field(it, f"{place}, record {at}", column) for at, it in enumerate(records, 1))
         else:
             yield _field(records, place, column)
+
+
+def _problem_of(check: Callable[[str, str], object], line: str, place: str) -> JobError | None:
+    try:
+        check(line, place)
+    except JobError as problem:
+        return problem
+    return None
 
 
 def has_bare_quotes(lines: Iterable[str]) -> bool:
@@ -172,17 +215,23 @@ def of_csv(lines: Iterator[str], path: Path, column: str, quotes_are_text: bool)
     if (at := places[delimiter]) is None:
         raise _no_column(str(path), column, names[delimiter])
     columns = names[delimiter]
-    quote = None if quotes_are_text else '"'
+    quote, last = None if quotes_are_text else '"', header
     rows = csv.reader(
-        lines, delimiter=delimiter, skipinitialspace=f"{delimiter} " in header, strict=True, quotechar=quote
+        (last := line for line in lines),
+        delimiter=delimiter,
+        skipinitialspace=f"{delimiter} " in header,
+        strict=True,
+        quotechar=quote,
     )
     try:
         for number, row in enumerate(rows, 2):
             if not any(map(str.strip, row)) or row == columns:
                 continue
             place = f"{path}, row {number}"
-            if len(row) <= at or any(row[len(columns) :]):
-                counts = f"{len(row)} fields, and the header {len(columns)}"
+            counts = f"{len(row)} fields, and the header {len(columns)}"
+            if len(row) <= at and not last.endswith("\n"):
+                yield _CutShort(f"{place} breaks off, with {counts}: mend it, or fetch the file again"), place
+            elif len(row) <= at or any(row[len(columns) :]):
                 yield JobError(f"{place} has {counts}. Put its text in double quotes"), place
             else:
                 yield row[at] or None, place
@@ -201,12 +250,12 @@ def _field(record: Any, place: str, column: str) -> tuple[Any, str]:
         return record[column] if column in record else _no_column(place, column, record), place
     if isinstance(record, JobError):
         return record, place
-    return JobError(f'{place}: each record must be like {{"{column}": "..."}}'), place
+    return NoText(f'{place}: each record must be like {{"{column}": "..."}}'), place
 
 
-def _no_column(place: str, column: str, others: Iterable[str]) -> JobError:
+def _no_column(place: str, column: str, others: Iterable[str]) -> NoText:
     named = ", ".join(f'"{name:.40}"' for name in list(others)[:_MOST_COLUMNS_NAMED])
-    return JobError(f'{place} has no "{column}", but {named or "nothing"}: name the one with the text by --column')
+    return NoText(f'{place} has no "{column}", but {named or "nothing"}: name the one with the text by --column')
 
 
 def _no_json(path: Path, line: int, error: Exception) -> JobError:

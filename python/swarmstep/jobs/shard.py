@@ -35,7 +35,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--tokenizer", help="a transformers model's name or folder, or the word bytes")
     add("--out", required=True, type=Path, metavar="DIR", help="a new folder for the shards")
     add("--column", metavar="NAME", help="which field of each record has the text [default: text]")
-    add("--subset", metavar="NAME", help="which subset (config) of a data set on the hub [default: its own default]")
+    add("--subset", metavar="NAME", help="which subset (config) of a data set with a card [default: its own default]")
     add("--split", choices=[*splits.NAMES, corpus.ALL_SPLITS], help="which files of a data set [default: train]")
     add("--length", type=options.count, metavar="TOKENS", help=f"of each row [default: {_USUAL_LENGTH}]")
     add("--shard-size", type=options.room, metavar="SIZE", help="[default: 2MB]")
@@ -151,7 +151,8 @@ def _write_shards(found: list[tuple[Path, Part]], given: argparse.Namespace, scr
     length = given.length or top.common["--length"] or _USUAL_LENGTH
     shard_bytes = given.shard_size or top.common["--shard-size"] or _USUAL_SHARD_BYTES
     files = [(file, part.tokens) for file, part in found]
-    shuffle = Shuffle(files, top.common["width of a token"], top.largest_token, length, shard_bytes, given.out)
+    width, written = top.common["width of a token"], scratch / "written"
+    shuffle = Shuffle(files, width, top.largest_token, length, shard_bytes, given.out, written)
     if not shuffle.rows:
         raise JobError(f"the text has {sum(it for _, it in files)} tokens, which is less than one row of {length}")
     hashes = list(shuffle.write(given.jobs, scratch))
@@ -163,8 +164,9 @@ def _write_shards(found: list[tuple[Path, Part]], given: argparse.Namespace, scr
         is_nested=shuffle.is_nested,
     )
     # An earlier try may have had other options.
-    for stray in set(given.out.glob("**/*.tokens")) - {given.out / index.path(it) for it in range(len(hashes))}:
-        stray.unlink()
+    for stray in set(written.read_text().split()) - {index.path(it) for it in range(len(hashes))}:
+        if stray.endswith(".tokens"):
+            (given.out / stray).unlink(missing_ok=True)
     _finish(given.out / INDEX_FILE, json.dumps(asdict(index), indent=1).encode() + b"\n", scratch)
     total = size(index.rows * index.row_bytes)
     say(f"Wrote {index.rows:,} rows of {length} tokens to {given.out}: {len(hashes):,} shards, {total} in all.")

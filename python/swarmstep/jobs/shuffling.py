@@ -33,6 +33,8 @@ class Shuffle:
     tokens_per_row: int
     shard_bytes: int
     folder: Path
+    listing: Path
+    """A file that gets the path of each shard, below the folder, before that is written."""
 
     @property
     def rows(self) -> int:
@@ -62,7 +64,9 @@ class Shuffle:
             read = b"".join(self._read(rows[start : start + self.rows_per_shard].tolist()))
             data = np.frombuffer(read, f"<u{self.width}").astype(kind).tobytes()
             hashes.append(hashlib.sha256(data).hexdigest())
-            path = self.folder / shard_path(hashes[-1], self.is_nested)
+            path = self.folder / (name := shard_path(hashes[-1], self.is_nested))
+            with self.listing.open("a") as listing:
+                listing.write(f"\n{name}")
             synced.make_folder(path.parent)
             synced.write(path, data)
         return hashes

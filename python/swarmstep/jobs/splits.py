@@ -6,7 +6,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from ..errors import JobError
 from . import extras, records, unpacking
+from .terminal import say
 
 TRAIN = "train"
 _WORDS = {
@@ -15,24 +17,35 @@ _WORDS = {
     "test": ("test", "testing", "eval", "evaluation", "heldout", "holdout"),
 }
 NAMES = tuple(_WORDS)
+HELD_OUT = NAMES[1:]
 _SPLIT_OF = {word: split for split, words in _WORDS.items() for word in words}
 _FILLERS = ("of", "data", "set", "split", "part", "txt", "md", "json", "jsonl", "csv", "parquet", "gz", "zst")
+_MOST_SUBSETS_NAMED = 12
 
 
-def of_each(files: dict[Path, Path]) -> dict[Path, str]:
-    """The split of each file that shows one. Each comes with the folder below which its path is looked at."""
-    words = {file: [_words(part) for part in file.relative_to(folder).parts] for file, folder in files.items()}
-    found = {file: marked for file in files if (marked := _mark(words[file]))}
-    trained = {pattern for split, pattern in found.values() if split == TRAIN}
-    # Books and manuals have such words in their names too. So plain text needs a twin that is for training.
-    splits = {
-        file: split
-        for file, (split, pattern) in found.items()
-        if unpacking.suffix(file) in records.SUFFIXES or pattern in trained
-    }
-    for folder in set(files.values()):
-        splits |= {file: split for file, split in _on_card(folder).items() if file in files}
-    return splits
+def of_each(files: list[Path], folder: Path, subset: "Subset | None" = None) -> dict[Path, str]:
+    """The split of each file of the data set in `folder`, by its card or else by its name.
+
+    Once those say which files are for training, a file that shows no split is of none, and is left out here.
+    """
+    names = {file: it for file in files if (it := _mark([_words(part) for part in file.relative_to(folder).parts]))}
+    plain = {file for file in files if unpacking.suffix(file) not in records.SUFFIXES}
+    trained = {pattern for split, pattern in names.values() if split == TRAIN}
+    twins = trained & {pattern for split, pattern in names.values() if split != TRAIN}
+    # Books and manuals have such words in their names too. So plain text needs a twin of another split.
+    shown = {file: split for file, (split, pattern) in names.items() if file not in plain or pattern in twins}
+    on_card = _on_card(folder, [subset] if subset else subsets(folder))
+    shown |= {file: on_card[file] for file in files if file in on_card}
+    # Nor do two such names say anything of a whole shelf of others.
+    is_shelf = len(plain - shown.keys()) > len(shown)
+    if any(split == TRAIN and (file in on_card or file not in plain or not is_shelf) for file, split in shown.items()):
+        return shown
+    return dict.fromkeys(files, TRAIN) | shown
+
+
+def is_named_for_training(file: Path) -> bool:
+    marked = _mark([_words(file.name)])
+    return marked is not None and marked[0] == TRAIN
 
 
 def seems_held_out(file: Path) -> bool:
@@ -59,9 +72,12 @@ def _mark(parts: list[list[str]]) -> tuple[str, str] | None:
     return None
 
 
-def _on_card(folder: Path) -> dict[Path, str]:
-    marks = ((_mark([_words(split)]), it) for subset in subsets(folder) for split, it in subset.patterns)
-    return {file: marked[0] for marked, pattern in marks if marked for file in matching(folder, pattern)}
+def _on_card(folder: Path, among: "list[Subset]") -> dict[Path, str]:
+    """A split that is none of the usual three keeps its name. A file of several is held out if any of them is."""
+    listed = [(split, pattern) for subset in among for split, pattern in subset.patterns if split]
+    known = [((_mark([_words(split)]) or (split,))[0], pattern) for split, pattern in listed]
+    known.sort(key=lambda it: (it[0] in NAMES, it[0] != TRAIN))
+    return {file: split for split, pattern in known for file in matching(folder, pattern)}
 
 
 def matching(folder: Path, pattern: str) -> list[Path]:
@@ -81,6 +97,26 @@ class Subset:
     is_default: bool
     patterns: list[tuple[str, str]]
     """Each after the name of its split, which may be empty."""
+
+    def has_training_files(self, folder: Path) -> bool:
+        marks = _on_card(folder, [self])
+        return any(marks.get(file) not in HELD_OUT for file in self.files(folder))
+
+    def files(self, folder: Path) -> list[Path]:
+        found = {file for _, pattern in self.patterns for file in matching(folder, pattern)}
+        return sorted(it for it in found if not any(part.startswith(".") for part in it.relative_to(folder).parts))
+
+
+def choose(among: list[Subset], name: str | None, data_set: str) -> Subset:
+    """The subset of this name, or else the default."""
+    named = {it.name: it for it in among}
+    usual = [it.name for it in among if it.is_default or len(among) == 1]
+    if (chosen := named.get(name or next(iter(usual), ""))) is None:
+        names = ", ".join(list(named)[:_MOST_SUBSETS_NAMED]) + ", ..." * (len(named) > _MOST_SUBSETS_NAMED)
+        raise JobError(f"choose a --subset of {data_set}, which has {names or 'none'}")
+    if len(among) > 1:
+        say(f"Reading the subset {chosen.name} of {data_set}, which has {len(among):,}.")
+    return chosen
 
 
 def subsets(folder: Path) -> list[Subset]:

@@ -46,6 +46,8 @@ def opened(path: Path, encoding: str | None = None, errors: str = "strict") -> I
             with io.TextIOWrapper(data, encoding, errors) as text:
                 yield text
     except UnicodeError as error:
+        if getattr(error, "reason", None) in ("unexpected end of data", "truncated data"):
+            raise JobError(f"{path} ends inside a letter of {encoding}, so it may be cut short: {_ADVICE}") from error
         raise JobError(f"{path} is not text in {encoding}: {_ADVICE}") from error
 
 
