@@ -11,10 +11,11 @@ from markdown_it import MarkdownIt
 from runs import COMMAND, command, wait_until
 from safetensors.torch import load_file, save_file
 from swarmstep.errors import JobError
-from swarmstep.jobs import configs, description, model_card, models, publishing
+from swarmstep.jobs import configs, description, model_card, models, prepare, publishing
+from swarmstep.jobs.prepare import read_index
 from test_data_sets import save_tokenizer, shards_of, tokens_of
 from test_train import CONFIG, MODEL_JOB, ON_LOOPBACK, RUN, TEXT, attempt, materials  # noqa: F401
-from transformers import AutoModelForCausalLM, AutoTokenizer, pipeline
+from transformers import AutoModelForCausalLM, AutoTokenizer, GenerationConfig, pipeline
 
 FACTS = {"name": "foxes", "run": "1", "epoch": 2, "seal": "3", "is_saved": True, "credits": None}
 
@@ -133,3 +134,70 @@ def test_names_stay_text_in_the_card():
     spans = [it.children for it in MarkdownIt().enable("table").parse(card) if it.type == "inline"]
     assert [(it.type, it.content) for it in spans[0]] == [("text", " ".join(name.split()))]
     assert [(it.type, it.content) for [it] in spans[-9::3]] == [("code_inline", it) for it in volunteers]
+
+
+@pytest.mark.parametrize("tokenizer", ["words", "bytes"])
+def test_transformers_puts_no_other_tokenizer_in_the_place_of_the_runs(tmp_path, tokenizer, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    save_tokenizer(tmp_path / "words")
+    (tmp_path / "a.txt").write_text(text := "a b c d a")
+    command("shard", "a.txt", f"--tokenizer={tokenizer}", "--length=5", "--out=shards")
+    publish(tmp_path, SMALL | {"model_type": "qwen2", "vocab_size": 256}, read_index(tmp_path / "shards"))
+    monkeypatch.setattr("transformers.dynamic_module_utils.HF_MODULES_CACHE", str(tmp_path / "modules"))
+    for trusts in None, True:
+        loaded = AutoTokenizer.from_pretrained(tmp_path / "model", trust_remote_code=trusts)
+        tokens = loaded(text)["input_ids"]
+        assert tokens == ([4, 5, 6, 7, 4] if tokenizer == "words" else list(text.encode()))
+        assert loaded.decode(tokens) == text and len(loaded) == (8 if tokenizer == "words" else 256)
+
+
+def test_an_output_layer_that_the_run_has_trained_apart_is_published_apart(tmp_path):
+    save_tokenizer(tmp_path / "base")
+    (tmp_path / "base/config.json").write_text(json.dumps(CONFIG | {"tie_word_embeddings": True}))
+    model = publish(tmp_path, CONFIG | {"tie_word_embeddings": False}, None, config=f"{tmp_path}/base")
+    loaded, row = AutoModelForCausalLM.from_pretrained(tmp_path / "model"), torch.tensor([[4, 5, 6]])
+    assert torch.equal(loaded(row).logits, model(row).logits) and not loaded.config.tie_word_embeddings
+
+
+@pytest.mark.parametrize("config", [CONFIG, SMALL | {"model_type": "mixtral", "num_local_experts": 2}])
+def test_weights_with_the_names_of_a_published_file_are_loaded_too(tmp_path, config):
+    (model := models.build(configs.configure(config)).eval()).save_pretrained(tmp_path)
+    tensors = {key.removeprefix("transformer."): it for key, it in load_file(tmp_path / "model.safetensors").items()}
+    save_file(tensors, tmp_path / "export")
+    loaded, row = models.exported(configs.configure(config), tmp_path / "export"), torch.tensor([[4, 5, 6]])
+    assert tensors.keys() != model.state_dict().keys() and torch.equal(loaded(row).logits, model(row).logits)
+
+
+@pytest.mark.parametrize("is_in_config", [False, True])
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_a_published_model_stops_where_its_base_did(tmp_path, is_in_config, is_signed):
+    config = SMALL | {"model_type": "llama", "eos_token_id": 3 if is_in_config else 2}
+    base = models.build(configs.configure(config))
+    base.generation_config = GenerationConfig(eos_token_id=[3] if is_in_config else [2, 3], do_sample=True, top_k=3)
+    base.save_pretrained(tmp_path / "words"), save_tokenizer(tmp_path / "words", sep_token="[SEP]")
+    index, given = shards_of(tmp_path, "shards", "a b c d"), {}
+    if is_signed:
+        request = {"table": {"model": "words", "shards": "shards"}, "folder": str(tmp_path), "weights": None}
+        given = {"job": json.loads(prepare.answer(json.dumps(request)))["description"]}
+        (tmp_path / "words/generation_config.json").unlink()
+    publish(tmp_path, config, index, **given)
+    settings = AutoModelForCausalLM.from_pretrained(tmp_path / "model").generation_config
+    assert sorted(settings.eos_token_id) == [2, 3] and settings.top_k == 3
+
+
+@pytest.mark.parametrize("padding", [{}, {"pad_token_id": -1}, {"pad_token_id": 4}])
+def test_a_configs_padding_token_is_trained_like_any_other_and_is_not_published_as_padding(tmp_path, padding):
+    save_tokenizer(tmp_path / "words")
+    config = SMALL | {"model_type": "olmo2"} | padding
+    model, row = publish(tmp_path, config, shards_of(tmp_path, "shards", "a b c d")), torch.tensor([[1, 4, 7, 5]])
+    model(input_ids=row, labels=row).loss.backward()
+    assert model.get_input_embeddings().weight.grad[[1, 4, 7]].any(dim=1).all()
+    loaded = AutoModelForCausalLM.from_pretrained(tmp_path / "model")
+    assert loaded.config.pad_token_id is None and loaded.generation_config.pad_token_id is None
+
+
+def test_a_model_that_counts_its_positions_from_the_padding_token_keeps_that(tmp_path):
+    save_tokenizer(tmp_path / "words")
+    config = SMALL | {"model_type": "roberta", "is_decoder": True}
+    model, row = publish(tmp_path, config, shards_of(tmp_path, "shards", "a b c d")), torch.tensor([[1, 4, 7, 5]])
+    assert torch.equal(AutoModelForCausalLM.from_pretrained(tmp_path / "model")(row).logits, model(row).logits)

@@ -29,7 +29,9 @@ def plain(config: dict[str, Any]) -> dict[str, Any]:
 
 def _parse(config: dict[str, Any]) -> PretrainedConfig:
     kind = config.get("model_type")
-    if not isinstance(kind, str) or kind not in CONFIG_MAPPING:
+    if not isinstance(kind, str):
+        raise JobError('the config names no model_type: add that, as in "model_type": "llama"')
+    if kind not in CONFIG_MAPPING:
         raise JobError(
             f"this version of transformers has no model_type {kind!r}, and a model's own code is never run: try "
             "`pip install --upgrade transformers`"
@@ -62,14 +64,14 @@ def _declared(config: PretrainedConfig, values: dict[str, Any]) -> dict[str, Any
             kept[key] = _declared(inner, value)
         elif key == "per_layer_config" and isinstance(value, dict):
             kept[key] = {layer: _declared(config, changes) for layer, changes in value.items()}
-        elif key in fields or key in _READ_UNDECLARED or (_is_numbers(value) and not key.startswith("_")):
+        elif key in fields or key in _READ_UNDECLARED or (is_numbers(value) and not key.startswith("_")):
             kept[key] = value
     return kept
 
 
-def _is_numbers(value: Any) -> bool:
+def is_numbers(value: Any) -> bool:
     """Numbers name nothing, and many models read some that they do not declare, such as `head_dim`."""
-    return all(map(_is_numbers, value)) if isinstance(value, list) else isinstance(value, int | float)
+    return all(map(is_numbers, value)) if isinstance(value, list) else isinstance(value, int | float)
 
 
 def _fields(kind: Any) -> set[str]:

@@ -86,6 +86,8 @@ class LanguageModel:
     index: Index
     sources: list[str]
     """URLs or folders, each of which has the shards."""
+    generation: dict[str, Any] | None = None
+    """How the trained model that it began with writes, and where that stops. Only `export --hf` reads it."""
 
 
 @dataclass(frozen=True)
@@ -113,7 +115,8 @@ def read(text: str) -> Job:
             case {"format": format, "script": {"name": str(name), "text": str(code)}} if format == JOB_FORMAT:
                 return Script(name, code)
             case {"format": format, "language_model": dict(parts)} if format == JOB_FORMAT:
-                return LanguageModel(dict(parts["config"]), Index(**parts["index"]), list(parts["sources"]))
+                config, index = dict(parts["config"]), Index(**parts["index"])
+                return LanguageModel(config, index, list(parts["sources"]), parts.get("generation"))
     except (KeyError, TypeError, ValueError):
         pass
     raise JobError("this version of swarmstep does not know the run's job: install the version that the organiser uses")

@@ -24,18 +24,37 @@ def build(config: PretrainedConfig) -> PreTrainedModel:
         model: PreTrainedModel = loader.from_config(config, trust_remote_code=False, dtype=torch.float32)
     except Exception as error:
         raise JobError(f"transformers cannot build this causal language model: {first_line(error)}") from error
+    return _without_padding(model)
+
+
+def _without_padding(model: PreTrainedModel) -> PreTrainedModel:
+    """Rows have no padding. So the config's padding token is text wherever it comes, and its embedding must learn."""
+    vocabulary = getattr(model.config.get_text_config(), "vocab_size", None)
+    for layer in model.modules():
+        if isinstance(layer, torch.nn.Embedding) and vocabulary and layer.num_embeddings >= vocabulary:
+            layer.padding_idx = None
     return model
 
 
 def load(name: str, config: PretrainedConfig) -> PreTrainedModel:
     """With the weights of a folder, or of a model on the hub, of which none may be missing or left over."""
+    try:
+        # Given the name, transformers would also read the pickles, adapters and code that its files point to.
+        tensors = _tensors(name)
+    except Exception as error:
+        raise JobError(f"cannot load {name} from safetensors: {first_line(error)}") from error
+    advice = "load it in the way that it needs, and write it anew with save_pretrained()"
+    return _filled(config, tensors, name, advice)
+
+
+def _filled(config: PretrainedConfig, tensors: dict[str, torch.Tensor], name: str, advice: str) -> PreTrainedModel:
+    """The tensors may have the model's own names, or those of a published file."""
     with torch.device("meta"):
         empty = build(config)
     try:
-        # Given the name, transformers would also read the pickles, adapters and code that its files point to.
         loader: Any = type(empty)
         loaded: tuple[PreTrainedModel, dict[str, Any]] = loader.from_pretrained(
-            None, config=empty.config, state_dict=_tensors(name), dtype=torch.float32, output_loading_info=True
+            None, config=empty.config, state_dict=dict(tensors), dtype=torch.float32, output_loading_info=True
         )
     except Exception as error:
         raise JobError(f"cannot load {name} from safetensors: {first_line(error)}") from error
@@ -51,11 +70,8 @@ def load(name: str, config: PretrainedConfig) -> PreTrainedModel:
     ]
     for kind, flaw in [("missing_keys", "lacks {} of the model's tensors"), ("unexpected_keys", "has {} to spare")]:
         if names := sorted(report[kind]):
-            raise JobError(
-                f"{name} {flaw.format(len(names))}, such as the tensor {names[0]}: load it in the way that it needs, "
-                "and write it anew with save_pretrained()"
-            )
-    return model
+            raise JobError(f"{name} {flaw.format(len(names))}, such as the tensor {names[0]}: {advice}")
+    return _without_padding(model)
 
 
 def _tensors(name: str) -> dict[str, torch.Tensor]:
@@ -79,11 +95,20 @@ def _tensors(name: str) -> dict[str, torch.Tensor]:
 
 def exported(config: PretrainedConfig, file: Path) -> PreTrainedModel:
     """With the weights in a file from `swarmstep export`."""
-    model = build(config)
     try:
-        model.load_state_dict({key: it for key, it in load_file(file).items() if not key.startswith("__")})
-    except (OSError, RuntimeError, SafetensorError) as error:
-        raise JobError(f"the weights do not fit the model: {' '.join(str(error).split()):.300}") from error
+        tensors = {key: it for key, it in load_file(file).items() if not key.startswith("__")}
+        model = _filled(config, tensors, "the checkpoint", "name the config that it was trained with")
+    except (JobError, OSError, SafetensorError) as error:
+        raise JobError(f"the weights do not fit the model: {error}") from error
+    own, prefix = model.state_dict(), f"{model.base_model_prefix}."
+    for key, tensor in tensors.items():
+        if (taken := own.get(key, own.get(prefix + key))) is not None and not torch.equal(taken, tensor.to(taken)):
+            raise JobError(f"the weights do not fit the model, which ties {key} to a tensor with other values")
+    # A run may have trained an output layer of its own, where the config ties it to the embedding.
+    head = model.get_output_embeddings()  # type: ignore[no-untyped-call,unused-ignore]
+    if head is not None and head.weight is not model.get_input_embeddings().weight:
+        for part in model.config, model.config.get_text_config():
+            part.tie_word_embeddings = False
     model.train(False)
     return model
 

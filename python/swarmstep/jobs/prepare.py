@@ -4,6 +4,7 @@ import ast
 import json
 import os
 import re
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import asdict, dataclass
@@ -44,9 +45,12 @@ def answer(request: str) -> str:
     """Describes the job, and writes the first weights if the request says where."""
     asked = json.loads(request)
     try:
-        job, tensors = _prepare(asked["table"], Path(asked["folder"]), asked["weights"], asked.get("seed", 0))
+        job, tensors = _prepare(asked["table"], folder := Path(asked["folder"]), asked["weights"], asked.get("seed", 0))
         if isinstance(job, LanguageModel) and (given := asked.get("given_weights")):
             _refuse_quantized(given)
+        if isinstance(job, LanguageModel):
+            with _blaming("shards"):
+                _try_publishing(job, folder)
         if len(text := description.write(job)) > MAX_JOB_BYTES:
             raise _Refusal("shards", "the job is over 8 MB: use a larger --shard-size, or a shorter script")
     except _Refusal as refusal:
@@ -130,7 +134,7 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None, se
         from ..model import roles
         from ..model.inventory import Inventory
         from ..model.weights import save_weights
-        from . import configs, models, objective, proof
+        from . import configs, generation, models, objective, proof
 
         name = _path_or_name(table[key], folder)
         given, loads = read_config(name), key == "model" and weights is not None
@@ -147,7 +151,8 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None, se
         if weights is not None:
             save_weights(model, weights)
         proof.check_training(model, index)
-        job = LanguageModel(objective.with_all_terms(model, plain, index), index, sources)
+        writes = generation.read(name, given) if key == "model" else None
+        job = LanguageModel(objective.with_all_terms(model, plain, index), index, sources, writes)
         roles_by_name, unreached = roles.of_each(Inventory(model)), objective.unreached(model, job.config, index)
         # A published file may be of the model without its head.
         prefix = f"{model.base_model_prefix}."
@@ -158,6 +163,18 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None, se
     if not any(map(is_url, sources)):
         say(f"Note: `sources` has no URL, so volunteers who cannot read {sources[0]} need a copy, and --shards.")
     return job, tensors
+
+
+def _try_publishing(job: LanguageModel, folder: Path) -> None:
+    """So that the organiser learns before anybody trains of a tokenizer that `export --hf` would refuse."""
+    from . import configs, drafts
+
+    try:
+        tokenizer = tokenizing.named(_path_or_name(job.index.tokenizer, folder)).saved()
+    except JobError:
+        return say(f"Note: the shards' tokenizer, {job.index.tokenizer}, is not here. `export --hf` will need it.")
+    with tempfile.TemporaryDirectory() as draft:
+        drafts.save_tokenizer(tokenizer, configs.configure(job.config), Path(draft))
 
 
 def _path_or_name(name: str, folder: Path) -> str:

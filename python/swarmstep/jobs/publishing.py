@@ -1,9 +1,11 @@
 """Writes a run's model as a folder for `from_pretrained`. crates/cli/src/export/published.rs calls this."""
 
+import copy
 import functools
 import json
 import os
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,14 +22,15 @@ def check(request: str) -> None:
 
 
 def write(request: str) -> None:
-    from . import models
+    from . import drafts, generation, models
 
     asked = json.loads(request)
-    (config, tokenizer), out = _parts(**asked["model"]), Path(asked["out"])
-    model = models.exported(config, Path(asked["weights"]))
+    (config, tokenizer, settings), out = _parts(**asked["model"]), Path(asked["out"])
+    model = models.exported(copy.deepcopy(config), Path(asked["weights"]))
+    model.generation_config = generation.for_publishing(model.config, tokenizer, settings)
     with tempfile.TemporaryDirectory(".unfinished", dir=out) as draft:
-        model.save_pretrained(draft)
-        tokenizer.save_pretrained(draft)
+        drafts.save_tokenizer(tokenizer, model.config, Path(draft))
+        drafts.save_model(model, tokenizer.pad_token_id, Path(draft))
         card = model_card.text(asked["facts"], config.model_type, model.num_parameters(), out.resolve().name)
         Path(draft, "README.md").write_text(card, "utf-8")
         mode = Path(draft, "README.md").stat().st_mode
@@ -43,8 +46,8 @@ def write(request: str) -> None:
 
 
 @functools.cache
-def _parts(job: str | None, config: str | None, tokenizer: str | None) -> tuple[Any, Any]:
-    """The config for those who use the model, and its tokenizer."""
+def _parts(job: str | None, config: str | None, tokenizer: str | None) -> tuple[Any, Any, dict[str, Any] | None]:
+    """The config for those who use the model, its tokenizer, and the settings with which its base writes."""
     extras.require(*extras.FOR_MODELS)
     os.environ["USE_HUB_KERNELS"] = "0"
     from . import configs
@@ -53,9 +56,11 @@ def _parts(job: str | None, config: str | None, tokenizer: str | None) -> tuple[
         if config:
             raise JobError("this run's job has the model's config, so leave out --config")
         settings, loaded = signed.config, _runs_tokenizer(signed.index, tokenizer)
+        writes = signed.generation or _generation_beside(tokenizer or signed.index.tokenizer, settings, loaded)
     elif config:
-        settings = prepare.read_config(config)
-        loaded = tokenizing.named(tokenizer or (str(Path(config).parent) if Path(config).is_file() else config)).saved()
+        settings, base = prepare.read_config(config), str(Path(config).parent) if Path(config).is_file() else config
+        loaded = tokenizing.named(tokenizer or base).saved()
+        writes = _generation_beside(base, settings, loaded)
     else:
         raise JobError("this run has no language model under [job], so name the model's config with --config")
     parsed = configs.configure(settings)
@@ -63,13 +68,19 @@ def _parts(job: str | None, config: str | None, tokenizer: str | None) -> tuple[
         # Only the balancing loss needs them.
         if getattr(part, "output_router_logits", False):
             part.output_router_logits = False
-    # A config for random weights may have its class's defaults here, and `generate` would not stop where a text ends.
-    text = parsed.get_text_config()
-    for key in "bos_token_id", "eos_token_id":
-        theirs, own = getattr(text, key, None), getattr(loaded, key)
-        if own not in (theirs if isinstance(theirs, list) else [theirs]):
-            setattr(text, key, own)
-    return parsed, loaded
+    return parsed, loaded, writes
+
+
+def _generation_beside(name: str, config: dict[str, Any], tokenizer: Any) -> dict[str, Any] | None:
+    """For a job that does not say. The run's base is taken to be a model of its kind that has its tokenizer."""
+    from . import generation
+
+    with suppress(JobError, OSError):
+        theirs = {} if name == "bytes" else prepare.read_config(name)
+        is_of_its_kind = theirs.get("model_type") == config.get("model_type", "")
+        if is_of_its_kind and tokenizing.are_alike(tokenizer, tokenizing.named(name).saved()):
+            return generation.read(name, theirs)
+    return None
 
 
 def _runs_tokenizer(index: Index, name: str | None) -> Any:

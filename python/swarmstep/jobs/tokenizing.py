@@ -220,10 +220,7 @@ class _Pretrained(Tokenizer):
         return _digest(tokens)
 
     def hash(self) -> str:
-        # Its files would not do, since each version of the library writes them in its own way.
-        tokens = sorted((token, text) for text, token in self._loaded.get_vocab().items())
-        sample = [_SAMPLE, *self._loaded.batch_decode([[token] for token, _ in tokens[:_SAMPLED_TOKENS]])]
-        return _digest([tokens, self._ids([" ".join(sample), "".join(sample)])])
+        return _hash_of(self._loaded)
 
     def _ids(self, pieces: list[str]) -> list[list[int]]:
         return _ids_of(self._loaded, pieces)
@@ -240,6 +237,19 @@ class _Pretrained(Tokenizer):
                 raise JobError(f"{self._name} would drop every {letter!r}: use a tokenizer that suits the text")
             if not ids or _BROKEN_LETTER in back:
                 self._dropped_signs += letter
+
+
+def are_alike(loaded: Any, other: Any) -> bool:
+    """Whether two tokenizers of `transformers` spell, frame and decode a long sample alike."""
+    ours, theirs = ((_hash_of(it), _template(it), it.decode(_ids_of(it, [_SAMPLE])[0])) for it in (loaded, other))
+    return ours == theirs
+
+
+def _hash_of(loaded: Any) -> str:
+    # Its files would not do, since each version of the library writes them in its own way.
+    tokens = sorted((token, text) for text, token in loaded.get_vocab().items())
+    sample = [_SAMPLE, *loaded.batch_decode([[token] for token, _ in tokens[:_SAMPLED_TOKENS]])]
+    return _digest([tokens, _ids_of(loaded, [" ".join(sample), "".join(sample)])])
 
 
 def _digest(value: object) -> str:
