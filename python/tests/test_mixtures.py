@@ -45,9 +45,9 @@ class Run:
         command("shard", text, "--tokenizer=bytes", "--length=8", "--shard-size=1kB", f"--out={out}", *more)
         return out
 
-    def volunteer(self, name):
+    def volunteer(self, name, *more):
         words = [self.office.invite(name, self.first.address), f"--dir={self.folder}/{name}", *ON_LOOPBACK]
-        words += ["--yes", "--max-monthly=none", "--batch-size=4"]
+        words += ["--yes", "--max-monthly=none", "--batch-size=4", *more]
         with (self.folder / f"{name}.log").open("a") as log:
             program = [sys.executable, "-c", RECORDING, self.folder / "rows.log"]
             return self.office.spawn(*program, "train", *words, stdout=log, stderr=subprocess.STDOUT)
@@ -152,3 +152,23 @@ def test_a_mixture_names_only_the_data_that_the_run_has_where_it_begins(office, 
     assert "a weight for each of the 1 data sets" in attempt(*run.amend, "--mix=1,3").stderr
     command(*run.amend, "--mix=1,3", "--from=60000")
     assert "give --withdraw 60000 first" in attempt(*run.amend, "--withdraw=50000").stderr
+
+
+def test_added_data_is_no_held_out_text_and_a_run_that_resumes_does_not_drop_it_unsaid(office, tmp_path):
+    run, folder = Run(office, tmp_path), f"--dir={office.first_folder}"
+    more, in_other_shards = run.shard("b", 30_000), run.shard("b", 30_000, "--shard-size=2kB", out="again")
+    run.volunteer("ada", f"--held-out={in_other_shards}")
+    run.closes(2)
+    command("export", before := tmp_path / "before.safetensors", folder, "--newest")
+    command(*run.amend, "--add-data", more, "--mix", "1", "9")
+    wait_until(lambda: "No held-out loss is reported any more" in (tmp_path / "ada.log").read_text())
+    run.closes(3)
+    command("export", after := tmp_path / "after.safetensors", folder, "--newest")
+    command(*run.amend, "--pause")
+
+    for shards in more, in_other_shards:
+        assert "the run trains on the shards" in attempt("eval", after, folder, f"--held-out={shards}").stderr
+    assert "held-out loss" in command("eval", before, folder, f"--held-out={more}", "--rows=8")
+    recipe = (tmp_path / "run.toml").read_text()
+    (tmp_path / "next.toml").write_text(f'resume = true\nweights = "{after.name}"\n{recipe}')
+    assert "`amend --add-data`" in attempt("init", tmp_path / "next.toml", "--dir", tmp_path / "next").stderr

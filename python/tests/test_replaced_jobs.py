@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import pty
+import re
 import shutil
 import subprocess
 
@@ -207,3 +208,18 @@ def test_a_model_is_trained_from_its_new_sources_when_the_old_ones_are_gone(offi
     )
     assert done.returncode == 0 and f"from {materials / 'moved'}" in done.stderr, done.stderr
     assert first.status()["epochs_closed"] > 0
+
+
+def test_a_run_that_resumes_an_export_does_not_go_back_to_the_script_that_was_replaced(office, tmp_path):
+    run = Run(office, tmp_path, FIRST)
+    hears(ada := run.volunteer("ada", FIRST, f"--allow-script={digest(SECOND)}"), "one is at work")
+    run.amend("--script", tmp_path / "loop.py")
+    hears(ada, "two is at work")
+    command("export", tmp_path / "state.safetensors", "--dir", office.first_folder, "--newest")
+    recipe = re.sub(r"weights = .*", 'weights = "state.safetensors"', (tmp_path / "run.toml").read_text())
+    (tmp_path / "next.toml").write_text(f"resume = true\n{recipe}")
+    init = "init", tmp_path / "next.toml", "--dir", tmp_path / "next"
+    (tmp_path / "loop.py").write_text(FIRST)
+    assert f'`script` was "{digest(SECOND)}"' in attempt(*init).stderr
+    (tmp_path / "loop.py").write_text(SECOND)
+    assert "script` was" not in command(*init)

@@ -38,6 +38,7 @@ impl Command {
                 "run": charter.id().to_string(),
                 "files": Vec::from_iter(files.iter().map(|it| it.to_string_lossy())),
                 "held_out": self.held_out.to_string_lossy(),
+                "folder": self.source.peers_folder().as_ref().map(|it| it.to_string_lossy()),
                 "rows": self.rows,
                 "device": self.device,
             })

@@ -8,6 +8,8 @@ use swarmstep_node::visit::Fetched;
 use swarmstep_protocol::{Amendment, Change, Charter, Halt, Settings, Shape};
 use swarmstep_tensor::Schedule;
 
+use crate::replaced_job::Job;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InForce {
     keys: BTreeMap<String, Value>,
@@ -18,6 +20,9 @@ pub(crate) struct InForce {
     /// Whether the run had more amendments, which no peer has shown.
     #[serde(default)]
     lacks_amendments: bool,
+    /// The data sets that have been added, whether or not they are still drawn from. python/swarmstep/jobs/evaluation.py reads this.
+    #[serde(default)]
+    added: Vec<Value>,
     /// Whether the run's own recipe would give something else.
     pub is_amended: bool,
 }
@@ -36,10 +41,13 @@ impl InForce {
             _ => true,
         };
         let pending = BTreeSet::from_iter(course.pending().filter(would_be_missed).map(|it| it.from.0));
+        let (keys, first_keys) = (keys(charter, settings), keys(charter, Settings::of(charter)));
+        let added = settings.added.iter().flatten().map(|it| json!({ "index": it.index.to_string(), "rows": it.rows }));
         Self {
-            is_amended: keys(settings) != keys(Settings::of(charter)) || !pending.is_empty() || !amendments.is_whole(),
+            is_amended: keys != first_keys || !pending.is_empty() || !amendments.is_whole(),
             lacks_amendments: !amendments.is_whole(),
-            keys: keys(settings).into_iter().chain([local_steps(charter)]).collect(),
+            keys,
+            added: added.collect(),
             rates: firsts.into_iter().map(|(group, name)| (name.clone(), rate(group))).collect(),
             pending,
         }
@@ -52,13 +60,18 @@ impl InForce {
 
     /// What a run with this charter would do differently, in words.
     pub fn differences(&self, charter: &Charter) -> Vec<String> {
-        let (mut ours, model) = (keys(Settings::of(charter)), &charter.model);
-        ours.extend([local_steps(charter)]);
+        let (ours, model) = (keys(charter, Settings::of(charter)), &charter.model);
         let show = |value: &Value| if value.is_null() { "left out".into() } else { value.to_string() };
         let tell = |what: String, then: &Value, now: &Value| {
             (!are_same(then, now)).then(|| format!("{what} was {}, and is {} here", show(then), show(now)))
         };
-        let keys = self.keys.iter().filter_map(|(key, then)| tell(format!("`{key}`"), then, ours.get(key)?));
+        let name = |key: &str| match key {
+            "script" => "the SHA-256 of the job's `script`".into(),
+            "sources" => "the SHA-256 of the job's `sources`, a line each,".into(),
+            "mix" => "the mixture with added data, which `amend --add-data` and `--mix` can give this run too,".into(),
+            _ => format!("`{key}`"),
+        };
+        let keys = self.keys.iter().filter_map(|(key, then)| tell(name(key), then, ours.get(key)?));
         let rates = model.trained().iter().filter_map(|tensor| {
             let (then, scale) = (json!(self.rates.get(&tensor.name)?), model.groups()[tensor.group].rate_scale);
             let follows_lr = scale == 1.0 && self.keys.get("lr") == Some(&then);
@@ -72,8 +85,27 @@ impl InForce {
     }
 }
 
-fn keys(settings: Settings) -> BTreeMap<String, Value> {
-    let Settings { schedule, target, codec, clip_norm, checkpoint_every, batch_size, loss_tolerance, .. } = settings;
+/// All that these settings have of what is trained, and how.
+fn keys(charter: &Charter, settings: Settings) -> BTreeMap<String, Value> {
+    // No field is left out by `..`, so that a new one cannot be forgotten here.
+    let Settings {
+        schedule,
+        target,
+        codec,
+        clip_norm,
+        checkpoint_every,
+        batch_size,
+        loss_tolerance,
+        job,
+        added,
+        weights,
+        halt: _,
+        version: _,
+    } = settings;
+    let first_job = Job::of(charter);
+    let text = job.or_else(|| Some(first_job.text()?.digest())).map(|digest| digest.to_string());
+    let sets = 1 + added.iter().flatten().count();
+    let mix = weights[1..].iter().any(|&weight| weight > 0).then(|| &weights[..sets]);
     let Schedule { peak_rate, warmup_steps, decay } = schedule;
     let keys = [
         ("lr", json!(peak_rate)),
@@ -88,13 +120,13 @@ fn keys(settings: Settings) -> BTreeMap<String, Value> {
         ("checkpoint_every", json!(checkpoint_every)),
         ("batch_size", json!(batch_size)),
         ("loss_tolerance", json!(loss_tolerance)),
+        ("script", json!(text.as_ref().filter(|_| first_job.script().is_some()))),
+        ("sources", json!(text.as_ref().filter(|_| first_job.has_sources()))),
+        ("mix", json!(mix)),
+        // No amendment changes it, but it says how many steps each of the schedule's epochs has.
+        ("local_steps", json!(charter.model.local_steps().map(|local| local.steps))),
     ];
     keys.map(|(key, value)| (key.into(), value)).into()
-}
-
-/// No amendment changes it, but it says how many steps each of the schedule's epochs has.
-fn local_steps(charter: &Charter) -> (String, Value) {
-    ("local_steps".into(), json!(charter.model.local_steps().map(|local| local.steps)))
 }
 
 /// Some rates are kept as shares of the peak, so they may differ by a rounding from the numbers that gave them.

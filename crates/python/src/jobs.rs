@@ -146,6 +146,7 @@ pub fn data_sets(py: Python<'_>, folder: PathBuf) -> PyResult<String> {
         });
         json!({
             "index": added.map(|it| it.index.to_string()),
+            "rows": added.map(|it| it.rows),
             "sources": Vec::from_iter(sources.lines()),
             "is_drawn": soon.weights[set] > 0 && (set == 0 || soon.added[set].is_some()),
         })

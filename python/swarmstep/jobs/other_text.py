@@ -1,21 +1,24 @@
 """Checks that more shards suit a job: those that are held out, and those that are added to it."""
 
 import hashlib
+import json
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
+from .. import _core
 from ..errors import JobError
 from . import tokenizing
 from .cache import Shards
 from .description import Index, LanguageModel, token_bytes
+from .sources import Unavailable, read_index
 from .terminal import say
 
 
 def check(index: Index, folder: Path, job: LanguageModel) -> None:
     """Raises unless these shards were made as the job's own were, from other text."""
-    shards = Shards(index, [str(folder)], None, 0)
-    if set(index.hashes) & set(job.index.hashes) or _begins_alike(shards, index, job.index):
-        raise JobError(f"the run trains on the shards in {folder}: make these from other text")
+    if _is_same_text(index, folder, job.index):
+        raise _trained_on(folder)
     _check_tokenizer(index, job.index, folder)
     if index.tokens_per_row != job.index.tokens_per_row:
         raise JobError(f"the shards in {folder} must be made with the run's --length, {job.index.tokens_per_row}")
@@ -24,6 +27,28 @@ def check(index: Index, folder: Path, job: LanguageModel) -> None:
         from . import models
 
         models.check_rows(models.configure(job.config), index)
+
+
+def added_in(peers_folder: Path | str | None) -> list[dict[str, Any]]:
+    """The data sets that a peer knows to have been added to the job, each with its index's digest and its rows."""
+    return [it for it in json.loads(_core.data_sets(str(peers_folder))) if it["index"]] if peers_folder else []
+
+
+def check_not_added(index: Index, folder: Path, added: list[dict[str, Any]]) -> None:
+    """Raises if these shards have the text of one of the `added` data sets."""
+    for data in (it for it in added if it["rows"] == index.rows):
+        if data["index"] == index.digest():
+            raise _trained_on(folder)
+        # They may be the same rows in shards of another size.
+        for source in data.get("sources", []):
+            with suppress(Unavailable):
+                if _is_same_text(index, folder, read_index(data["index"], source)):
+                    raise _trained_on(folder)
+                break
+
+
+def _trained_on(folder: Path) -> JobError:
+    return JobError(f"the run trains on the shards in {folder}: make these from other text")
 
 
 def _check_tokenizer(index: Index, runs: Index, folder: Path) -> None:
@@ -56,8 +81,11 @@ def _has_same_tokens(index: Index, runs: Index, folder: Path) -> bool | None:
     return any(fits) if fits else None
 
 
-def _begins_alike(shards: Shards, index: Index, runs: Index) -> bool:
-    """Whether the first rows are those of the run's first shard. One text has one order, at any size of shard."""
+def _is_same_text(index: Index, folder: Path, runs: Index) -> bool:
+    """Whether it has a shard of the run's, or begins as the first. One text has one order, at any size of shard."""
+    if set(index.hashes) & set(runs.hashes):
+        return True
+    shards = Shards(index, [str(folder)], None, 0)
     if index.rows != runs.rows or (rows := shards.rows(range(min(runs.rows, runs.rows_per_shard)))) is None:
         return False
     return hashlib.sha256(rows.astype(f"<u{token_bytes(runs.largest_token)}").tobytes()).hexdigest() == runs.hashes[0]

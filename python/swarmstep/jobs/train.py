@@ -200,7 +200,7 @@ def _language_model(
 
     folder = Path(preview.folder)
     shards = Mixture(job, given.shards or [], folder, given.cache)
-    held_out = HeldOut(given.held_out, job, given.evaluate_every) if given.held_out else None
+    held_out = HeldOut(given.held_out, job, given.evaluate_every, Path(preview.folder)) if given.held_out else None
     trainer = Trainer(preview, job, shards, given.device, given.batch_size, held_out, waits=is_back)
     return functools.partial(trainer.train, paused, given.until_epoch or math.inf)
 
