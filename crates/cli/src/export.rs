@@ -9,6 +9,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::disk::{OldState, read_old_folder};
+use swarmstep_node::visit::Fetched;
 use swarmstep_organiser::{Destination, Occupant};
 use swarmstep_protocol::{Epoch, Wish};
 use swarmstep_tensor::Hash;
@@ -62,6 +63,11 @@ enum Problem {
     )]
     Later { file: PathBuf, theirs: u64, ours: Epoch },
     #[error(
+        "{file} has the saved checkpoint of epoch {saved} in it, and epoch {ours}, the best that can be had here, is of a \
+         branch that lacks that: choose another name, or replace it with --force"
+    )]
+    LacksSaved { file: PathBuf, saved: Epoch, ours: Epoch },
+    #[error(
         "{0} was exported after a recovery or a rollback that is unknown here, and that may have undone what can be had \
          here: name a peer that has it with --peer HOST:PORT, choose another name, or replace it with --force"
     )]
@@ -90,26 +96,14 @@ impl Command {
         let destination = Destination::new(&self.file)?;
         self.may_replace(&destination, None)?;
         let slots = self.slots();
-        let (source, wish) = (&self.source, self.source.wish());
+        let source = &self.source;
         if let Some(dir) = source.dir.as_ref().filter(|_| source.offline)
             && let Some(old) = read_old_folder(dir, source.seal)?
         {
             return self.export_old(destination, &old, slots);
         }
         let fetched = source.fetch(slots, |charter| Ok(self.may_replace(&destination, Some(charter.id()))?))?;
-        // Unless the user has named it, an older state is better only if a quorum says so, as after a rollback.
-        let is_guarded = matches!(wish, Wish::Saved | Wish::Newest) && !self.force;
-        if is_guarded && destination.era().is_some_and(|theirs| !fetched.first.follows_era(theirs)) {
-            return Err(Problem::MissedOrder(self.file).into());
-        }
-        // A forced recovery's voters say nothing of what was saved before it, until they have moved the floor.
-        let is_undone = destination.era().is_some_and(|theirs| theirs < fetched.first.body.rollback);
-        let may_be_stale = is_guarded && (!fetched.is_current || fetched.is_at_recovery && !is_undone);
-        let ours = fetched.seal.epoch;
-        if may_be_stale && let Some(theirs) = destination.epoch().filter(|&theirs| theirs > ours.0) {
-            return Err(Problem::Later { file: self.file, theirs, ours }.into());
-        }
-        destination.write(&fetched, slots)?;
+        destination.write_if::<Failure>(&fetched, slots, |it| Ok(self.may_replace_by(it, &fetched)?))?;
         if self.optimizer && fetched.charter.model.steps_at_owners() {
             println!(
                 "With Muon a state is only the weights, so a run that goes on from it begins its optimizer afresh."
@@ -148,6 +142,30 @@ impl Command {
             "To go on from this epoch, {advice}give the file to `swarmstep init` as `weights` in the old run.toml."
         );
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Unless the user has named it, a state that lacks something of the file's is better only if a quorum says so. And only
+    /// the organiser's order gives up what is saved.
+    fn may_replace_by(&self, destination: &Destination, fetched: &Fetched) -> Result<(), Problem> {
+        self.may_replace(destination, Some(fetched.charter.id()))?;
+        let (file, ours, era) = (self.file.clone(), fetched.seal.epoch, destination.era());
+        if self.force || !matches!(self.source.wish(), Wish::Saved | Wish::Newest) {
+            return Ok(());
+        }
+        if era.is_some_and(|theirs| !fetched.first.follows_era(theirs)) {
+            return Err(Problem::MissedOrder(file));
+        }
+        // A forced recovery's voters say nothing of what was saved before it, until they have moved the floor.
+        let is_undone = era.is_some_and(|theirs| theirs < fetched.first.body.rollback);
+        let may_be_stale = !fetched.is_current || fetched.is_at_recovery && !is_undone;
+        let is_overruled = is_undone || !may_be_stale && era.is_some_and(|theirs| theirs < fetched.first.body.id.era);
+        match (destination.epoch().filter(|&it| it > ours.0), destination.saved_beyond(fetched)) {
+            (Some(theirs), saved) if may_be_stale || saved.is_some() && !is_overruled => {
+                Err(Problem::Later { file, theirs, ours })
+            }
+            (_, Some(saved)) if !is_overruled => Err(Problem::LacksSaved { file, saved, ours }),
+            _ => Ok(()),
+        }
     }
 
     fn may_replace(&self, destination: &Destination, run: Option<Hash>) -> Result<(), Problem> {

@@ -96,6 +96,8 @@ pub struct Fetched {
     pub is_newest: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
+    /// See [`StateCopy::later_saved`].
+    pub later_saved: Option<Epoch>,
     /// See [`StateCopy::is_at_recovery`].
     pub is_at_recovery: bool,
     /// See [`StateCopy::has_conflict`].
@@ -215,7 +217,7 @@ impl Visit {
         self.visitor.fetch(wish, wanted);
         loop {
             let copy = self.outcome()?;
-            let StateCopy { has_conflict, has_answer, run_epoch, first, last, .. } = copy;
+            let StateCopy { has_conflict, has_answer, later_saved, run_epoch, first, last, .. } = copy;
             let StateCopy { seal, chunks, is_saved, is_newest, is_current, is_at_recovery, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
@@ -238,6 +240,7 @@ impl Visit {
                     is_saved,
                     is_newest,
                     is_current,
+                    later_saved,
                     is_at_recovery,
                     has_conflict,
                     has_answer,
@@ -594,6 +597,7 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         is_saved,
         is_newest,
         is_current,
+        later_saved: None,
         is_at_recovery,
         has_conflict,
         has_answer,

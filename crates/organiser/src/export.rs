@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use swarmstep_node::disk::{IDENTITY_FILE, OldState};
 use swarmstep_node::visit::Fetched;
-use swarmstep_protocol::Epoch;
+use swarmstep_protocol::{Epoch, Rank};
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::weights::{
     self, AVERAGED_KEY, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, ROLES_KEY, SCHEDULE_STEPS_KEY,
@@ -21,6 +21,8 @@ use crate::office::KEY_FILE;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
 const RUN_KEY: &str = "\"swarmstep.run\":\"";
+/// The key of the rank of the newest checkpoint that is known to be in the file's history for good.
+const SAVED_KEY: &str = "swarmstep.saved";
 /// The safetensors format allows no more.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 
@@ -84,6 +86,16 @@ impl Destination {
         self.number("era")
     }
 
+    /// The epoch of a saved checkpoint that the export at the path has, or descends from, and that `fetched` lacks.
+    pub fn saved_beyond(&self, Fetched { seal, .. }: &Fetched) -> Option<Epoch> {
+        let header: serde_json::Value = serde_json::from_str(&self.header().ok()?).ok()?;
+        let fact = |key: &str| header["__metadata__"][key].as_str();
+        let saved: Rank = serde_json::from_str(fact(SAVED_KEY)?).ok()?;
+        // A lineage forgets only what lies well before an anchor.
+        let lacks = !seal.has_behind_it(saved) && seal.lineage.reaches_back_to(saved.epoch);
+        (lacks && fact("swarmstep.state_root") != Some(&seal.state_root().to_string())).then_some(saved.epoch)
+    }
+
     /// Whether the export at `path` has less than one that is written now, with these `slots` and so many `amendments`.
     pub fn falls_short(path: &Path, slots: Slots, amendments: usize) -> bool {
         let file = Self { path: path.into() };
@@ -105,10 +117,23 @@ impl Destination {
 
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.
     pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
-        let Fetched { charter, seal, state, first, amendments, .. } = fetched;
+        self.write_if(fetched, slots, |_| Ok(()))
+    }
+
+    /// The same if what is at the path passes a `check`. That is made at the last moment, since another export may have
+    /// overtaken this one.
+    pub fn write_if<E: From<ExportError>>(
+        self,
+        fetched: &Fetched,
+        slots: Slots,
+        check: impl Fn(&Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let Fetched { charter, seal, state, first, amendments, is_saved, .. } = fetched;
         let epoch = seal.epoch.max(charter.clauses.first_epoch);
         let mut metadata = facts(charter.id(), &charter.model, (epoch, seal.closed), seal.hash(), seal.state_root());
         metadata.insert("swarmstep.era".into(), first.body.id.era.to_string());
+        let saved = if *is_saved { seal.rank() } else { seal.floor };
+        metadata.insert(SAVED_KEY.into(), serde_json::json!(saved).to_string());
         metadata.insert(SETTINGS_KEY.into(), serde_json::json!(InForce::after(fetched)).to_string());
         if let count @ 1.. = amendments.count.max(amendments.newest.list().len()) {
             metadata.insert("swarmstep.amendments".into(), count.to_string());
@@ -125,25 +150,37 @@ impl Destination {
         if charter.model.steps_at_owners() && charter.original().speaks_3003() {
             metadata.insert(ROLES_KEY.into(), serde_json::json!(roles(&charter.model)).to_string());
         }
-        self.write_state(&charter.model, state, slots, metadata)
+        self.write_state(&charter.model, state, slots, metadata, check)
     }
 
     /// The same for a state from an old folder. Its run cannot go on, so the file says that `init` should resume it.
     pub fn write_old(self, old: &OldState, slots: Slots) -> Result<(), ExportError> {
         let mut metadata = facts(old.run, &old.model, (old.epoch, old.steps), old.seal, Chunk::root(&old.state));
         metadata.insert(RESUME_KEY.into(), "true".into());
-        self.write_state(&old.model, &old.state, slots, metadata)
+        self.write_state(&old.model, &old.state, slots, metadata, |_| Ok(()))
     }
 
-    fn write_state(self, model: &Model, state: &[Chunk], slots: Slots, metadata: Metadata) -> Result<(), ExportError> {
-        let attempt = || {
+    fn write_state<E: From<ExportError>>(
+        self,
+        model: &Model,
+        state: &[Chunk],
+        slots: Slots,
+        metadata: Metadata,
+        check: impl Fn(&Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let fill = || {
             let mut draft = self.draft()?;
             weights::write(draft.as_file_mut(), model, state, slots, metadata)?;
             draft.as_file().sync_all()?;
-            draft.persist(&self.path).map_err(io::Error::from)?;
-            Ok(swarmstep_node::disk::sync_name(&self.path)?)
+            Ok(draft)
         };
-        attempt().map_err(|cause| self.error(cause))
+        let draft = fill().map_err(|cause| self.error(cause))?;
+        // Not every system can lock a folder.
+        let lock = draft.path().parent().and_then(|folder| File::open(folder).ok()).filter(|it| it.lock().is_ok());
+        check(&self)?;
+        let persisted = draft.persist(&self.path).map_err(io::Error::from);
+        drop(lock);
+        Ok(persisted.and_then(|_| swarmstep_node::disk::sync_name(&self.path)).map_err(|it| self.error(it.into()))?)
     }
 
     /// A file beside the destination, with the access rights of any new file. It is removed when it is dropped.

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::{fs, io};
 
 use clap::Args;
 use serde_json::{Value, json};
@@ -35,11 +36,15 @@ impl Published {
     pub fn write(&self, source: &Source, out: &Path, force: bool) -> Result<ExitCode, Failure> {
         let python = in_python::module("publishing")?;
         create_synced_folder(out).map_err(|cause| Problem::NoFolder(out.into(), cause))?;
-        if !force && out.read_dir()?.next().is_some() {
-            return Err(NotEmpty(out.into()).into());
-        }
+        // Another export may fill the folder during the download.
+        let check_empty = || match force || files_in(out)?.iter().all(|it| is_draft(it)) {
+            true => Ok::<_, Failure>(()),
+            false => Err(NotEmpty(out.into()).into()),
+        };
+        check_empty()?;
         let model = |charter: &Charter| json!({ "job": charter.clauses.job, "tokenizer": self.tokenizer, "config": self.config });
         let (fetched, weights) = source.fetch_into(out, |charter| python("check", &model(charter)))?;
+        check_empty()?;
         let Fetched { charter, seal, .. } = &fetched;
         let facts = json!({
             "name": charter.name,
@@ -51,10 +56,24 @@ impl Published {
         });
         let (weights, folder) = (weights.to_string_lossy(), out.to_string_lossy());
         python("write", &json!({ "model": model(charter), "facts": facts, "weights": weights, "out": folder }))?;
+        // Those of an export that was interrupted would be uploaded with the model.
+        for draft in files_in(out)?.into_iter().filter(|it| is_draft(it)) {
+            fs::remove_file(&draft).or_else(|_| fs::remove_dir_all(&draft))?;
+        }
         source.describe(format!("Wrote {folder}"), &fetched);
         println!("Add the data and the licence to its README.md. `hf upload NAME {folder}` then puts it on the hub.");
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn files_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    folder.read_dir()?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// Both the weights' file and the folder that publishing.py makes are named so.
+fn is_draft(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.trim_start_matches('.').starts_with("tmp") && name.ends_with(".unfinished")
 }
 
 /// For the epochs that have gone into this state, as far as this machine has their seals.

@@ -178,7 +178,9 @@ impl Source {
             println!("The peers in reach have anchors that conflict, so the other history may have saved more.");
             return;
         }
-        if !is_current {
+        if let Some(later) = fetched.later_saved.filter(|_| self.wish() == Wish::Saved) {
+            println!("Epoch {later} has been saved meanwhile.");
+        } else if !is_current {
             println!("No quorum of the voters has confirmed what is saved, so a newer checkpoint may exist.");
         }
         match run_epoch.0 - epoch.0 {

@@ -280,3 +280,42 @@ fn a_voter_that_awaits_a_claim_is_no_proof_of_what_is_saved() {
     let is_sure = || run.attempt("export model.safetensors --dir first").said.contains("no checkpoint is saved");
     eventually("its word", || is_sure().then_some(()));
 }
+
+#[test]
+fn an_export_that_another_has_overtaken_leaves_the_later_checkpoint_in_the_file() {
+    // The cap makes the download last, and the trainer, which has none, leaves meanwhile.
+    let (run, [first, _ada, _ben], trainer, steps) = swarm("--max-upload 200kB");
+    drop(trainer);
+    let invitation = run.invite("cleo", &first);
+    let mut slow =
+        Program::start(run.command(&format!("export model.safetensors --invitation {invitation} --optimizer")));
+    slow.says("Epoch ");
+    slow.signal(Signal::SIGSTOP);
+    assert!(!run.path("model.safetensors").exists(), "it was over before it was stopped");
+    let trainer = Training::start(&run, "trainer", "trainer.txt");
+    trainer.until(|seal| seal.closed == steps + 2);
+    run.wait_until_saved("ada", steps + 2);
+    run.succeed("export model.safetensors --dir ada");
+    slow.signal(Signal::SIGCONT);
+    slow.ends();
+    assert_eq!(run.exported().0, steps + 2);
+}
+
+#[test]
+fn a_longer_branch_that_lacks_the_saved_checkpoint_in_a_file_replaces_it_only_by_force() {
+    let (run, helpers, trainer, steps) = swarm("");
+    helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
+    trainer.until(|seal| seal.closed == steps + 8);
+    drop((trainer, helpers));
+    let first = run.start("first", "");
+    let _others = ["ada", "ben"].map(|name| run.start(name, &format!("--peer {}", first.place)));
+    let trainer = Training::start(&run, "cleo", &run.invite("cleo", &first));
+    trainer.until(|seal| seal.closed == steps + 2);
+    run.wait_until_saved("ada", steps + 2);
+    run.succeed("export model.safetensors --dir ada");
+
+    run.attempt("export model.safetensors --dir trainer --offline").assert_refused("of a branch that lacks that");
+    assert_eq!(run.exported().0, steps + 2);
+    run.succeed("export model.safetensors --dir trainer --offline --force");
+    assert_eq!(run.exported().0, steps + 8);
+}

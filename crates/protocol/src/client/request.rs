@@ -71,6 +71,8 @@ pub struct StateCopy {
     /// Whether a quorum is at work, and its floor was confirmed during the visit. If not, a newer checkpoint may have been
     /// saved out of reach.
     pub is_current: bool,
+    /// The epoch of a later checkpoint that is known to be saved by now.
+    pub later_saved: Option<Epoch>,
     /// Whether the floor is still the one that a forced recovery has named. A later checkpoint may have been saved before that.
     pub is_at_recovery: bool,
     /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.

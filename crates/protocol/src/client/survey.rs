@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::request::Arrival;
 use crate::peer::lender::{MAX_ADDRESSES, MAX_STORED};
 use crate::types::anchor::{
-    ANCHOR_DELAY, ANCHOR_EVERY, Anchor, AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter,
+    ANCHOR_DELAY, ANCHOR_EVERY, Anchor, AnchorError, AnchorId, AnchorLog, Floor, MAX_ANCHORS_SENT, Tier, Voter,
 };
 use crate::types::branch::Rank;
 use crate::types::ids::{Contact, Epoch, PeerId, PeerKey};
@@ -16,7 +16,7 @@ use crate::types::keys::{Passes, Verifier};
 use crate::types::rendezvous::{ASK_AFTER, ASK_EVERY};
 use crate::types::time::{Time, ms};
 use crate::wire::action::Action;
-use crate::wire::message::{AnchorMessage, Catalogue, Holdings, Message, News, Visit};
+use crate::wire::message::{AnchorMessage, Catalogue, Holdings, Hop, Message, News, Read, Visit};
 use crate::wire::note::{Note, Refusal};
 
 /// Every peer is asked what it has this often, and an address that has not answered is tried a quarter as often.
@@ -29,12 +29,16 @@ const SURVEY: Duration = ms(3000);
 const REPORT_LIFE: Duration = ms(2000);
 /// The next part of a long log is waited for this long, while any peer says that there is more.
 const LOG_PATIENCE: Duration = ms(30_000);
-/// A quorum that is at work makes an anchor within this long that is surely newer than the visit.
+/// A quorum that is at work answers a read within this long, and makes an anchor.
 const CONFIRMATION: Duration = ANCHOR_EVERY.saturating_add(ANCHOR_DELAY.saturating_mul(2));
 /// No anchor is later, so an inquiry that names this one is sent none.
 const NO_ANCHORS: AnchorId = AnchorId { era: u64::MAX, number: u64::MAX };
 const MAX_ADDRESSES_KEPT: usize = 2048;
 const MAX_SOURCES: usize = 256;
+/// The floor may move on before the log has caught up with one answer to a read, so it keeps the last few.
+const MAX_READ_FLOORS: usize = 32;
+/// The first [`VERSION`](crate::VERSION) that knows reads.
+const READING_VERSION: u32 = 3001;
 const GREETINGS_PER_TICK: usize = 16;
 
 struct Source {
@@ -89,6 +93,10 @@ pub(super) struct Survey {
     long_log: Option<LongLog>,
     /// The newest anchor's era and floor at the moment when it was first sure that no later one was saved before it began.
     pub confirmed: Option<(u64, Rank)>,
+    /// The floors that the voters have named when they were read. A peer's newest anchor may be old, however fresh it seems.
+    read_floors: VecDeque<Floor>,
+    /// Whether a peer has said that the newest anchor of the log was made during the visit.
+    has_new_anchor: bool,
     inquire_at: Time,
     /// When the first answer came, or the last that left anchors to be fetched.
     answered_at: Option<Time>,
@@ -123,6 +131,8 @@ impl Survey {
             began: None,
             long_log: None,
             confirmed: None,
+            read_floors: VecDeque::new(),
+            has_new_anchor: false,
             inquire_at: now,
             answered_at: None,
             renewed_at: now,
@@ -273,10 +283,20 @@ impl Survey {
 
     /// Whether it is [`confirmed`](Self::confirmed), or there is no use in waiting for that.
     pub fn has_settled(&self) -> bool {
+        self.is_complete() && self.confirmed.is_some() || self.has_waited_in_vain()
+    }
+
+    /// Whether there is no use in waiting for the voters' word.
+    pub fn has_waited_in_vain(&self) -> bool {
         let has_waited = self.began.is_some_and(|began| self.now - began >= CONFIRMATION);
         let is_in_vain =
             !self.is_fresh() || self.has_conflict || self.words_of_lone_voters().any(|it| it == Some(false));
-        self.is_complete() && (self.confirmed.is_some() || is_in_vain || has_waited)
+        self.is_complete() && (is_in_vain || has_waited)
+    }
+
+    /// Whether its list of voters is confirmed too. A read names only the floor, which a handover need not move.
+    pub fn knows_voters(&self) -> bool {
+        self.is_confirmed() && (self.has_new_anchor || self.knows_last_floor())
     }
 
     /// The checkpoints that peers have called saved since the last order.
@@ -419,7 +439,8 @@ impl Survey {
         let age = holdings.age.filter(|_| holdings.anchor == self.anchors.id()).map(|it| it.get() + ANCHOR_DELAY);
         let Some(source) = self.sources.get_mut(&from) else { return Ok(()) };
         let since_began = asked_at.zip(self.began).map(|(asked_at, began)| asked_at - began);
-        let is_newer_than_visit = age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
+        self.has_new_anchor |= age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
+        let may_read = holdings.is_fresh && holdings.version >= READING_VERSION;
         source.reporters.retain(|peer, at| self.now - *at < SURVEY && self.anchors.voters().get(peer).is_some());
         source.reporters.extend(holdings.reporters.iter().map(|&peer| (peer, self.now)));
         (source.holdings, source.has_answered) = (Some(holdings), true);
@@ -431,13 +452,30 @@ impl Survey {
         } else if let Some(log) = &mut self.long_log {
             log.sender.take_if(|sender| *sender == from);
         }
+        self.confirm();
+        if may_read && !self.is_confirmed() && !self.has_conflict {
+            // Every question is of this visit, so their numbers need not differ.
+            self.send(from, Message::Anchoring(Box::new(AnchorMessage::Read(0, Read::Ask(Hop::GroupLeader)))));
+        }
+        Ok(())
+    }
+
+    /// Takes the answer to a read of the voters.
+    pub fn on_read(&mut self, floor: Floor) {
+        if !self.read_floors.contains(&floor) {
+            self.read_floors.truncate(MAX_READ_FLOORS - 1);
+            self.read_floors.push_front(floor);
+        }
+        self.confirm();
+    }
+
+    fn confirm(&mut self) {
         if self.confirmed.is_none_or(|(era, _)| era < self.anchors.id().era)
-            && (is_newer_than_visit || self.knows_last_floor())
+            && (self.read_floors.contains(&self.anchors.floor()) || self.knows_last_floor())
             && self.words_of_lone_voters().all(|it| it == Some(true))
         {
             self.confirmed = Some((self.anchors.id().era, self.anchors.newest().floor.rank));
         }
-        Ok(())
     }
 
     /// Notes the orders that a peer has shown, and whether any is of a second log. The newest anchor was `before` until now.

@@ -1,8 +1,9 @@
 //! Visits during which time matters: the links are thin, the log is long, or the swarm changes meanwhile.
 
 use super::*;
-use crate::types::anchor::AnchorLog;
+use crate::types::anchor::{AnchorLog, Floor};
 use crate::types::time::ms;
+use crate::wire::message::{AnchorMessage, Read};
 
 /// What a handover of 32 voters takes of a 10 Mbit/s uplink.
 const CABLE: Duration = Duration::from_micros(3200);
@@ -16,6 +17,8 @@ pub(super) struct Scene {
     now: Time,
     /// When the peers' newest anchor was made.
     anchored_at: Option<Time>,
+    /// The floor that the voters name if they are read, if they can be reached.
+    read_floor: Option<Floor>,
     time_per_anchor: Duration,
     /// How long the answers of the three voters take beyond that.
     voters_delay: Duration,
@@ -35,7 +38,8 @@ impl Scene {
         };
         let (visitor, now) = (Visitor::new(arrival, Time::default()), Time::default());
         let (time_per_anchor, voters_delay, in_flight) = (CABLE, Duration::ZERO, Vec::new());
-        Self { anchored_at: None, visitor, peers, now, time_per_anchor, voters_delay, anchors_sent: 0, in_flight }
+        let (anchored_at, read_floor) = (None, None);
+        Self { anchored_at, read_floor, visitor, peers, now, time_per_anchor, voters_delay, anchors_sent: 0, in_flight }
     }
 
     fn step(&mut self) {
@@ -55,6 +59,12 @@ impl Scene {
                     self.visitor.handle(now, Event::Met(info(address.port().into(), true, 0).contact));
                 }
                 Action::Send { to, message: Message::Visit(visit), .. } => self.answer(to.id, *visit),
+                Action::Send { to, message: Message::Anchoring(message), .. } => {
+                    if let (AnchorMessage::Read(number, Read::Ask(_)), Some(floor)) = (*message, self.read_floor) {
+                        let answer = Message::Anchoring(Box::new(AnchorMessage::Read(number, Read::Answer(floor))));
+                        self.in_flight.push((now, to.id, answer, None));
+                    }
+                }
                 _ => {}
             }
         }
@@ -73,6 +83,7 @@ impl Scene {
                 && let Visit::Catalogue(catalogue) = &mut **visit
             {
                 catalogue.holdings.age = self.anchored_at.map(|at| (self.now - at).into());
+                catalogue.holdings.version = if self.anchored_at.is_some() { crate::VERSION } else { 0 };
             }
             let delay = if index < 3 { self.voters_delay } else { Duration::ZERO };
             self.in_flight.push((free_at + self.time_per_anchor * anchors + delay, peer, message, payload));
@@ -207,13 +218,20 @@ fn a_draft_no_longer_holds_once_a_peer_turns_up_that_knows_of_a_later_floor() {
     }
 }
 
+fn floor_after(saves: &[usize]) -> Floor {
+    let mut log = AnchorLog::new(&CHARTER, ORGANISER);
+    anchors(saves).into_iter().for_each(|it| _ = log.accept(it, &FakeSigner(CHARTER.founder)));
+    log.floor()
+}
+
 #[test]
-fn without_the_voters_word_it_takes_an_anchor_that_was_made_after_the_visit_began() {
-    for (made_at_s, is_newest) in [(1, false), (8, true)] {
+fn where_no_voter_is_in_reach_it_takes_a_read_of_them_however_new_a_peers_anchor_seems() {
+    let cases = [(None, false), (Some(floor_after(&[1, 3, 4])), false), (Some(floor_after(&[1, 3])), true)];
+    for (made_at_s, (read_floor, is_newest)) in [1, 8].into_iter().flat_map(|at| cases.map(|case| (at, case))) {
         let mut scene = Scene::new(bystander(Script { is_fresh: true, ..saving(&[1], honest(4, &[3, 1])) }));
         scene.visitor.fetch(Wish::Saved, (0..CHUNKS).collect());
         scene.pass(made_at_s);
-        (scene.peers[3].anchors, scene.anchored_at) = (anchors(&[1, 3]), Some(scene.now));
+        (scene.peers[3].anchors, scene.anchored_at, scene.read_floor) = (anchors(&[1, 3]), Some(scene.now), read_floor);
         let copy = scene.until(Visitor::outcome).unwrap();
         assert_eq!((copy.seal.epoch, copy.is_newest, copy.is_current), (Epoch(3), is_newest, is_newest));
     }

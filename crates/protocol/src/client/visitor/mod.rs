@@ -31,7 +31,7 @@ use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::wire::action::Action;
 use crate::wire::event::Event;
-use crate::wire::message::{AnchorMessage, Borrow, Label, Message, Visit};
+use crate::wire::message::{AnchorMessage, Borrow, Label, Message, Read, Visit};
 use crate::wire::note::Refusal;
 
 /// The visit fails after this long without a new chunk, or a new part of a long log. That outlasts a fresh anchor, and gives a holder that cannot be
@@ -222,6 +222,7 @@ impl Visitor {
             is_newest,
             is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: confirmed.is_some(),
+            later_saved: self.saved().map(|saved| saved.epoch).filter(|&epoch| epoch > seal.epoch),
             is_at_recovery: first.is_order() && !first.is_rollback() && newest.floor == first.floor,
             has_conflict: self.survey.has_conflict,
             has_answer: self.survey.has_answer(),
@@ -245,11 +246,11 @@ impl Visitor {
                     }
                 }
             }
-            (Message::Anchoring(message), None) => {
-                if let AnchorMessage::Job(text) = *message {
-                    self.on_job_text(from, text);
-                }
-            }
+            (Message::Anchoring(message), None) => match *message {
+                AnchorMessage::Job(text) => self.on_job_text(from, text),
+                AnchorMessage::Read(_, Read::Answer(floor)) => self.survey.on_read(floor),
+                _ => {}
+            },
             (Message::Visit(visit), None) => match *visit {
                 Visit::Catalogue(catalogue) => {
                     self.survey.on_catalogue(from, *catalogue)?;

@@ -133,8 +133,8 @@ impl Visitor {
         match voters.list().len() - survey.revoked_voters() {
             _ if !survey.is_quorum_unrevoked() => survey.has_searched_widely().then_some(Handover::NeedsWarrant),
             left if left < voters.list().len() => survey.is_complete().then_some(Handover::Pending),
-            voters if survey.is_confirmed() => survey.is_complete().then_some(Handover::Done { voters }),
-            _ => survey.has_settled().then_some(Handover::Unconfirmed),
+            voters if survey.knows_voters() => survey.is_complete().then_some(Handover::Done { voters }),
+            _ => survey.has_waited_in_vain().then_some(Handover::Unconfirmed),
         }
     }
 
