@@ -1,6 +1,8 @@
 //! Where updates are small, every peer keeps a journal. So one that comes back fetches only the updates that it has missed.
 
-use swarmstep_lab::record::Entry;
+use std::collections::BTreeSet;
+
+use swarmstep_lab::record::{Entry, History};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{Options, Played, play};
 use swarmstep_protocol::MAX_DAILY_WRITES;
@@ -77,4 +79,51 @@ fn a_club_that_runs_adamw_on_small_updates_needs_no_download_after_a_power_cut_e
     let scenario = Scenario::parse(include_str!("../../../scenarios/uneven/power-cut.toml"), &overrides).unwrap();
     let report = play(&scenario.scaled_to(12).unwrap(), &Options::default()).report;
     assert!(report.passed() && report.catch_up_s.count == 12 && report.state_sent_mb.max < 100.0, "{report}");
+}
+
+/// The thin peers are cut off, and each goes on alone, with an epoch in 40 s. Gives the play, and how many
+/// updates lead to each seal that is lost in the end.
+fn cut_off(at_s: u32, for_s: u32, later_events: &str, one_state: bool) -> (Played, BTreeSet<u64>) {
+    let cut = format!("{{ at_s = {at_s}, do = 'partition', class = 'thin', share = 1.0, for_s = {for_s} }}");
+    let played = club(at_s + for_s + 100, &format!("{cut}, {later_events}"), one_state);
+    let kept = Vec::from_iter(History::of(&played.lines).last().iter().map(|known| known.sealed.seal));
+    let lost = played.lines.iter().filter_map(|line| match &line.entry {
+        Entry::Sealed(sealed) if !kept.contains(&sealed.seal) => Some(sealed.closed),
+        _ => None,
+    });
+    let lost = BTreeSet::from_iter(lost);
+    (played, lost)
+}
+
+#[track_caller]
+fn assert_nobody_downloads(played: &Played) {
+    let report = &played.report;
+    assert!(report.catch_up_s.count >= 3 && report.catch_up_s.max < DOWNLOAD_S / 2.0, "{report}");
+}
+
+#[test]
+fn peers_whose_branch_has_lost_go_back_by_their_journals_and_download_no_state() {
+    for one_state in [true, false] {
+        let (played, lost) = cut_off(100, 70, "", one_state);
+        let told = played.lines.iter().filter(|line| line.t > 170.0 && matches!(line.entry, Entry::Discarded { .. }));
+        assert!(!lost.is_empty() && told.count() == 3, "{lost:?}");
+        assert_nobody_downloads(&played);
+    }
+}
+
+#[test]
+fn nor_do_they_if_that_branch_has_passed_a_checkpoint() {
+    let plays = [100, 110, 120].map(|at_s| cut_off(at_s, 150, "", true));
+    assert!(plays.iter().any(|(_, lost)| lost.iter().any(|closed| closed % 5 == 0)));
+    plays.iter().for_each(|(played, _)| assert_nobody_downloads(played));
+}
+
+#[test]
+fn nor_do_they_if_they_restart_as_the_cut_heals() {
+    for deed in ["kill", "quit"] {
+        let restart = format!("{{ at_s = 165, do = '{deed}', class = 'thin', share = 1.0, for_s = 10 }}");
+        let (played, lost) = cut_off(100, 70, &restart, true);
+        assert!(!lost.is_empty());
+        assert_nobody_downloads(&played);
+    }
 }

@@ -31,6 +31,7 @@ impl Peer {
     pub(super) fn fetch_missed_seals(&mut self) {
         let (cx, missed) = (&mut self.cx, &mut self.missed_seals);
         let resuming = self.checkpoints.resuming_to();
+        resuming.into_iter().for_each(|end| self.replica.await_disk(cx, end));
         let is_near = |own: &&Seal| is_in_reach(reach(cx), own, self.replica.tip());
         let own = resuming.or(self.replica.position()).filter(is_near).cloned();
         self.replica.may_replay = own.is_some() && resuming.is_some();

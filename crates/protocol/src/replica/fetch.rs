@@ -177,10 +177,13 @@ impl Replica {
                 since.first().is_some_and(is_stuck) || since.len() as u64 > most
             }),
             (None, Some(since)) => {
-                let mut missing =
-                    since.iter().filter_map(|seal| seal.update_root()).filter(|&root| exchange.whole(root).is_none());
+                let updates = since.iter().filter_map(|seal| seal.update_root());
+                let mut missing = updates.clone().filter(|&root| exchange.whole(root).is_none());
+                // The next update may only be waiting for its turn on a thin link, behind those that are fetched with it.
+                let mut arrivals = updates.take(FETCHED_AHEAD).filter_map(|root| exchange.arrival_of(root));
+                let is_link_busy = reach(cx) > 0 && arrivals.any(|at| cx.since(at) <= OUTDATED_AFTER);
                 missing.clone().count() > replayable
-                    || missing.next().is_some_and(outdated)
+                    || missing.next().is_some_and(outdated) && !is_link_busy
                     || since.first().is_some_and(|next| self.misstep == Some(next.hash()))
             }
             (None, None) => true,

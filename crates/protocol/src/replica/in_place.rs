@@ -132,7 +132,14 @@ impl Replica {
     pub(super) fn make_room(&mut self, cx: &mut Context, exchange: &Exchange) {
         let Some((held, target)) = self.held.as_ref().zip(self.target.as_ref()) else { return self.shelved = false };
         let is_under_way = exchange.share_of(target.state_root()) > 1.0 / 64.0;
-        if is_under_way && held.seal.state != target.state && !std::mem::replace(&mut self.shelved, true) {
+        if is_under_way && held.seal.state != target.state {
+            self.shelve(cx);
+        }
+    }
+
+    /// Moves its own state to the disk, if there is room for only one in memory.
+    pub(super) fn shelve(&mut self, cx: &mut Context) {
+        if let Some(held) = self.held.as_ref().filter(|_| cx.one_state && !std::mem::replace(&mut self.shelved, true)) {
             cx.act(Action::Shelve(held.state.to_vec()));
         }
     }

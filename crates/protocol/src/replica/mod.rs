@@ -231,13 +231,41 @@ impl Replica {
         self.chain.go_back_to(&own);
     }
 
-    /// Starts from a verified state of this peer's own, unless it already has a better one.
+    /// The seal of its state, if the tip does not descend from that.
+    pub fn off_branch(&self) -> Option<&Seal> {
+        self.held.as_ref().map(|held| &held.seal).filter(|own| !self.tip().has_behind_it(own.rank()))
+    }
+
+    /// Whether updates lead to the tip from `seal`, and not from its own state.
+    pub fn can_rewind_to(&self, cx: &Context, seal: &Seal) -> bool {
+        self.off_branch().is_some() && is_in_reach(reach(cx), seal, self.tip())
+    }
+
+    /// Gives up any download if updates lead to the tip from `seal`.
+    fn forgo_download(&mut self, cx: &Context, seal: &Seal) {
+        if is_in_reach(reach(cx), seal, self.tip()) {
+            self.target = None;
+            self.carry.take_if(|carry| carry.applied.is_none());
+        }
+    }
+
+    /// Makes way for the state of `end`, up to which its disk is being read.
+    pub fn await_disk(&mut self, cx: &mut Context, end: &Seal) {
+        self.forgo_download(cx, end);
+        if self.can_rewind_to(cx, end) {
+            self.shelve(cx);
+        }
+    }
+
+    /// Starts from a verified state of this peer's own, unless it already has a better one that leads to the tip.
     pub fn resume(&mut self, cx: &mut Context, seal: Seal, state: Arc<[Payload]>) {
+        let rewinds = self.can_rewind_to(cx, &seal);
         let merit = |seal: &Seal| cx.anchors.merit(seal);
-        if self.position().is_none_or(|ours| merit(ours) < merit(&seal)) {
+        if rewinds || self.position().is_none_or(|ours| merit(ours) < merit(&seal)) {
             if merit(&seal) > merit(self.tip()) {
                 self.chain = Chain::new(seal.clone());
             }
+            self.forgo_download(cx, &seal);
             self.carry.take_if(|carry| carry.applied.is_some());
             if !self.has_announced() {
                 (self.held, self.spent) = (None, None);

@@ -40,6 +40,8 @@ pub(super) struct Journal {
     end: Option<Rank>,
     /// How long the last update to be synced took.
     took: Duration,
+    /// Whether the base before the newest is kept until a quorum has backed the newest.
+    has_spare_base: bool,
 }
 
 impl Journal {
@@ -118,6 +120,13 @@ impl Journal {
             }
         }
         way
+    }
+
+    /// Has the next update follow `end`, if all from `base` to there were written in this life.
+    pub fn go_on_from(&mut self, base: &Seal, end: &Seal) {
+        if self.sound_after(base).chain([base]).any(|seal| seal.hash() == end.hash()) {
+            (self.base, self.end) = (Some(base.rank()), Some(end.rank()));
+        }
     }
 
     /// A stored state turns out not to be there.
@@ -249,16 +258,45 @@ impl Checkpoints {
 
     /// Deletes what a state that is now synced has made useless, unless that may be called saved.
     pub(super) fn on_state_stored(&mut self, cx: &mut Context, rank: Rank) {
-        let (seal, checkpoint) = (self.stored[&rank].seal.clone(), self.stored[&rank].checkpoint);
+        let seal = self.stored[&rank].seal.clone();
         if self.journal.base.is_none_or(|base| base != rank && !self.journal.after(&seal).any(|it| it.rank() == base)) {
             return;
         }
-        self.delete_replaced(cx, &seal, checkpoint);
+        // Its branch may yet lose, and the peer would then rewind from the base before.
+        let before = self.base_before(&seal).filter(|_| self.journals_for_itself(cx));
+        self.journal.has_spare_base = before.is_some();
+        self.delete_replaced(cx, before.unwrap_or(rank));
         self.note_journaled(cx, &seal);
     }
 
-    /// Deletes what is no better than `seal`, but for what is guarded.
-    fn delete_replaced(&mut self, cx: &mut Context, seal: &Seal, checkpoint: bool) {
+    /// The newest state from which the journal leads to `seal`, but its own.
+    fn base_before(&self, seal: &Seal) -> Option<Rank> {
+        let mut parent = seal.parent;
+        let mut earlier = Vec::from_iter(self.journal.synced_seals().filter(|it| it.rank() < seal.rank()));
+        loop {
+            if let Some(base) = self.on_disk().rfind(|rank| rank.seal == parent) {
+                return Some(base);
+            }
+            parent = std::iter::from_fn(|| earlier.pop()).find(|update| update.hash() == parent)?.parent;
+        }
+    }
+
+    /// Deletes the base before the newest, once a quorum has backed that.
+    pub(super) fn delete_spare_base(&mut self, cx: &mut Context, tip: &Seal) {
+        let backed = cx.anchors.newest().backed;
+        let is_backed = |base: Rank| base.epoch <= backed.epoch && tip.has_behind_it(backed) && tip.has_behind_it(base);
+        let is_synced = |rank: &Rank| self.stored.get(rank).is_some_and(|it| it.condition == Condition::Verified);
+        if let Some(base) = self.journal.base.filter(|it| self.journal.has_spare_base && is_synced(it))
+            && (is_backed(base) || !self.journals_for_itself(cx))
+        {
+            self.journal.has_spare_base = false;
+            self.delete_replaced(cx, base);
+        }
+    }
+
+    /// Deletes what is no better than a stored state, but for what is guarded.
+    fn delete_replaced(&mut self, cx: &mut Context, by: Rank) {
+        let (seal, checkpoint) = (&self.stored[&by].seal.clone(), self.stored[&by].checkpoint);
         let merit = |cx: &Context, seal: &Seal| cx.anchors.merit(seal);
         // A file that cannot be opened may join the older ones up to a head that this peer has yet to hear of.
         let unlisted = self.checks.unlisted.filter(|_| !has_fresh_head(cx, seal));

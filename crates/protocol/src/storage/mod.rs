@@ -313,6 +313,7 @@ impl Checkpoints {
             let is_old = |it: &&mut Stored| self.records.get(&it.seal.hash()) == Some(&Record::Superseded);
             self.stored.values_mut().filter(is_old).for_each(|it| it.seal.fold());
         }
+        self.delete_spare_base(cx, replica.tip());
         self.relieve(cx, replica.tip(), plan);
         self.advance_checks(cx, replica.tip());
         self.plan_resuming(cx, replica);

@@ -1,9 +1,10 @@
 //! Going on from this peer's own disk: loading the best stored state, and replaying the journal's updates on it.
 //!
 //! That is done after a start, after a rollback, when a wrong step has cost the peer its only state, and when the disk has
-//! backed epochs that the peer's branch lacks.
+//! backed epochs that the peer's branch lacks. A peer whose branch has lost *rewinds* in the same way, to the last seal that
+//! it shares with the winner, and then needs only the winner's updates.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +64,8 @@ pub(super) struct Resume {
     read: Option<(JobId, Time)>,
     /// Whether one has taken far too long, since it began to read.
     has_hung: bool,
+    /// The seal that it has rewound from, until it has reached a tip that is worth that.
+    left: Option<Seal>,
 }
 
 impl Resume {
@@ -221,26 +224,35 @@ impl Checkpoints {
         if !matches!(self.resume.stage, Stage::Idle | Stage::Planning) && !is_gone {
             return;
         }
+        if let Some((base, end)) = self.way_back(cx, replica).map(|(base, end)| (base.clone(), end.clone())) {
+            self.journal.go_on_from(&base, &end);
+            let updates = self.journal.between(&base, &end).into_iter().cloned().collect();
+            let (stage, left) = (Stage::Loading(base.rank()), replica.off_branch().cloned());
+            self.resume = Resume { stage, updates, left, batch: Vec::new(), awaited: None, ..self.resume };
+            return cx.wake_soon();
+        }
         let needs = replica.is_held_back && !replica.has_lost_state() || replica.is_bereft();
         let merit = |seal: &Seal| cx.anchors.merit(seal);
         // A running peer may have left a branch before it heard that epochs were backed there.
         let lacks_backed = |seal: &Seal| cx.anchors.newest().lacks_lasting(seal);
-        let looks = needs || lacks_backed(replica.tip()) && replica.position().is_some();
+        // Or it has rewound for a tip that it then had to give up.
+        let is_worse_off = |left: &Seal| merit(replica.tip()) < merit(left) && !has_fresh_head(cx, replica.tip());
+        let has_arrived = replica.position().is_some_and(|ours| ours.hash() == replica.tip().hash());
+        let left = self.resume.left.take().filter(|left| !has_arrived || is_worse_off(left));
+        let has_lost_work = lacks_backed(replica.tip()) || left.as_ref().is_some_and(is_worse_off);
+        let looks = needs || has_lost_work && replica.position().is_some();
         let bases = self.stored.values().filter(|it| looks && !matches!(it.condition, Condition::Writing(_)));
         let ends = bases.flat_map(|base| {
             let replayed = self.journal.after(&base.seal).filter(|end| is_worth_it(cx, replica, end));
             replayed.chain([base.seal.whole()]).map(move |end| (base.seal.whole(), end))
         });
         let ends = ends.filter(|(_, end)| needs || !lacks_backed(end) && is_newest(cx, replica, end));
+        // A state from which updates lead to the tip is not given up for a branch that has lost.
+        let is_near = replica.position().is_some_and(|ours| is_in_reach(reach(cx), ours, replica.tip()));
+        let ends = ends.filter(|(_, end)| !is_near || is_worth_it(cx, replica, end));
         let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));
-        let updates = |base, end| self.journal.between(base, end).into_iter();
-        let retries = |base, end| {
-            let unreadable = self.resume.unreadable_update;
-            let update = unreadable.filter(|(rank, _)| updates(base, end).any(|update| update.rank() == *rank));
-            [self.checks.retry_of(base.rank()), update.map(|(_, retry)| retry).unwrap_or_default()]
-        };
-        let has_failed = |base, end| retries(base, end).iter().any(|retry| retry.has_failed());
-        let is_due = |base, end| retries(base, end).iter().all(|retry| retry.is_due(cx));
+        let has_failed = |base, end| self.retries(base, end).iter().any(|retry| retry.has_failed());
+        let is_due = |base, end| self.retries(base, end).iter().all(|retry| retry.is_due(cx));
         // A file that cannot be read is of no use if a quorum is going on without it. Otherwise it is tried again.
         let trained = replica.position().filter(|ours| ours.closed > 0);
         let is_useless = trained.is_some_and(|ours| has_fresh_head(cx, ours));
@@ -263,8 +275,33 @@ impl Checkpoints {
         if self.is_reading() == matches!(stage, Stage::Idle) {
             cx.wake_soon();
         }
-        let updates = best.into_iter().flat_map(|(base, end)| updates(base, end)).cloned().collect();
-        self.resume = Resume { stage, updates, batch: Vec::new(), awaited, awaited_since, does_without, ..self.resume };
+        let updates = best.into_iter().flat_map(|(base, end)| self.journal.between(base, end)).cloned().collect();
+        let batch = Vec::new();
+        self.resume = Resume { stage, updates, batch, awaited, awaited_since, does_without, left, ..self.resume };
+    }
+
+    /// The failures to read the state and the updates that lead from `base` to `end`.
+    fn retries(&self, base: &Seal, end: &Seal) -> [Retry; 2] {
+        let is_on_the_way = |rank| self.journal.between(base, end).iter().any(|update| update.rank() == rank);
+        let update = self.resume.unreadable_update.filter(|&(rank, _)| is_on_the_way(rank));
+        [self.checks.retry_of(base.rank()), update.map(|(_, retry)| retry).unwrap_or_default()]
+    }
+
+    /// For a peer whose branch has lost: a stored state, and the last seal of the tip's history that its journal leads to.
+    fn way_back(&self, cx: &Context, replica: &Replica) -> Option<(&Seal, &Seal)> {
+        let own = replica.off_branch().filter(|_| reach(cx) > 0)?;
+        // There may be a thousand older checkpoints, whose seals are folded.
+        let parents = BTreeSet::from_iter(self.journal.synced_seals().map(|seal| seal.parent));
+        let may_lead_on = |rank: &Rank| *rank >= cx.anchors.newest().floor.rank || parents.contains(&rank.seal);
+        let bases = self.on_disk().filter(may_lead_on).filter_map(|rank| self.seal_of(rank));
+        let ways =
+            Vec::from_iter(bases.flat_map(|base| self.journal.after(base).chain([base]).map(move |end| (base, end))));
+        // The tip may turn out to be out of reach. Work that a quorum may yet take up must then be on the disk.
+        let is_safe = cx.anchors.lacks_head(own) || ways.iter().any(|(_, end)| end.hash() == own.hash());
+        let useful = ways.into_iter().filter(|&(base, end)| {
+            is_safe && replica.can_rewind_to(cx, end) && !self.retries(base, end).iter().any(|it| it.has_failed())
+        });
+        useful.max_by_key(|(base, end)| (end.rank(), base.rank()))
     }
 
     /// Takes a job's result if the job is the reading of an update, or the step with it.
