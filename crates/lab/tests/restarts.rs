@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use swarmstep_lab::record::{Entry, History};
+use swarmstep_lab::record::{Entry, History, Line};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{Options, Played, play};
 use swarmstep_protocol::MAX_DAILY_WRITES;
@@ -126,4 +126,19 @@ fn nor_do_they_if_they_restart_as_the_cut_heals() {
         assert!(!lost.is_empty());
         assert_nobody_downloads(&played);
     }
+}
+
+#[test]
+fn a_long_download_goes_on_after_a_restart_from_where_it_was_last_stored() {
+    let events = "{ at_s = 60, do = 'empty', class = 'thin', count = 1, for_s = 5 },
+                  { at_s = 200, do = 'kill', class = 'thin', share = 1.0, for_s = 10 }";
+    let played = club(430, events, true);
+    let is_back = |line: &&Line| line.t > 210.0 && matches!(line.entry, Entry::CaughtUp { .. });
+    let back = played
+        .lines
+        .iter()
+        .filter(is_back)
+        .filter(|line| line.peer.as_deref().is_some_and(|it| it.starts_with("thin")));
+    let back_s = Vec::from_iter(back.map(|line| line.t - 210.0));
+    assert!(back_s.len() >= 3 && back_s[2] > 30.0 && back_s[2] < 0.8 * DOWNLOAD_S, "{back_s:?}");
 }

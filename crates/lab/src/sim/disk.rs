@@ -27,6 +27,7 @@ pub enum Write {
     StoreUpdate(Seal, Arc<[Payload]>),
     DeleteUpdate(Hash),
     StoreShards(Seal, Vec<(u32, Payload)>),
+    StoreDownload(Option<(Seal, Vec<Option<Payload>>)>),
     Votes(Box<VoteFile>, Vec<Anchor>, bool),
 }
 
@@ -37,6 +38,7 @@ pub struct Disk {
     pub files: BTreeMap<Hash, File>,
     pub updates: BTreeMap<Hash, (Seal, Arc<[Payload]>)>,
     pub shards: Option<(Seal, BTreeMap<u32, Payload>)>,
+    pub download: Option<(Seal, Vec<Option<Payload>>)>,
     pub votes: Option<VoteFile>,
     pub handovers: Vec<Anchor>,
     /// Whether the machine's memory has a token for this vote file. A reboot loses it, and no other file has it.
@@ -85,11 +87,13 @@ impl Disk {
         match write {
             Write::Delete(seal) => drop(self.files.remove(&seal)),
             Write::DeleteUpdate(seal) => drop(self.updates.remove(&seal)),
+            Write::StoreDownload(None) => self.download = None,
             _ if self.full || self.faults.refuse(&write) => return false,
             Write::Mark(epoch) => self.mark = epoch,
             Write::Store(file) => drop(self.files.insert(file.seal.hash(), file)),
             Write::StoreUpdate(seal, update) => drop(self.updates.insert(seal.hash(), (seal, update))),
             Write::StoreShards(seal, states) => self.shards = Some((seal, states.into_iter().collect())),
+            Write::StoreDownload(download) => self.download = download,
             Write::Votes(file, handovers, is_vouched) => {
                 self.handovers.extend(handovers);
                 (self.votes, self.has_token) = (Some(*file), is_vouched);
@@ -120,6 +124,11 @@ impl Disk {
         (0..count).map(|shard| state(shard).unwrap_or_else(|| Payload::hollow(seal.hash()))).collect()
     }
 
+    pub fn load_download(&self) -> Option<Vec<Payload>> {
+        let payload = |chunk: &Option<Payload>| chunk.clone().unwrap_or_else(|| Payload::hollow(Hash::default()));
+        Some(self.download.as_ref()?.1.iter().map(payload).collect())
+    }
+
     pub fn listing(&self) -> Vec<StoredState> {
         self.files
             .values()
@@ -139,13 +148,13 @@ impl Disk {
 
     /// Cuts every stored state and update in half.
     pub fn tear(&mut self) {
-        self.shards = None;
+        (self.shards, self.download) = (None, None);
         self.contents().for_each(|chunks| *chunks = chunks[..chunks.len() / 2].into());
     }
 
     /// Flips bytes in every stored state and update.
     pub fn corrupt(&mut self, rng: &mut impl Rng) {
-        self.shards = None;
+        (self.shards, self.download) = (None, None);
         for chunks in self.contents().filter(|chunks| !chunks.is_empty()) {
             let mut damaged = chunks.to_vec();
             let at = rng.random_range(0..damaged.len());

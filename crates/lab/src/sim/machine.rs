@@ -115,7 +115,9 @@ impl Machine {
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);
         let processor = Processor::new(now, self.enrolled.core_share);
         let cores = Cores::new(costs::cores(&invitation.charter), threads_for(&invitation.charter.model));
-        self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer, processor, cores));
+        let download = self.disk.download.as_ref().map(|(seal, _)| seal.unchecked());
+        let peer = Peer::new(start, Time::default()).with_download(download);
+        self.process = Some(Process::new(now, id, peer, trainer, processor, cores));
         id
     }
 

@@ -48,6 +48,7 @@ impl Meter {
             Action::Run(_, Work::Store { seal, state: chunks, .. } | Work::StoreUpdate { seal, update: chunks }) => {
                 synced_size(&seal.unchecked()) + size(chunks)
             }
+            Action::Run(_, Work::StoreDownload(Some((_, chunks)))) => chunks.iter().flatten().map(Payload::bytes).sum(),
             Action::Run(_, Work::Votes { file, handovers, .. }) => synced_size(&(file, handovers)),
             Action::Run(_, Work::Mark(epoch)) => synced_size(epoch),
             Action::Log(seal) => synced_size(&seal.unchecked()),

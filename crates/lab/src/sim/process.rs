@@ -45,6 +45,7 @@ enum DiskWork {
     /// With how many shards the model has.
     LoadShards(JobId, Seal, u32),
     LoadUpdate(JobId, Hash),
+    LoadDownload(JobId),
     List(JobId),
 }
 
@@ -54,6 +55,7 @@ impl DiskWork {
         match self {
             Self::Write(_, Write::Store(_) | Write::Delete(_)) | Self::Load(..) | Self::List(_) => 0,
             Self::Write(_, Write::StoreShards(..)) | Self::LoadShards(..) => 0,
+            Self::Write(_, Write::StoreDownload(_)) | Self::LoadDownload(_) => 0,
             Self::Write(_, Write::Mark(_)) => 1,
             Self::Write(_, Write::StoreUpdate(..) | Write::DeleteUpdate(_)) | Self::LoadUpdate(..) => 2,
             Self::Write(_, Write::Votes(..)) => 3,
@@ -267,6 +269,15 @@ impl Process {
                 self.use_disk(now, takes_s, DiskWork::LoadShards(job, seal, charter.shards().len() as u32));
                 return Ok(());
             }
+            Work::StoreDownload(download) => {
+                let takes_s = download.as_ref().map_or(0.0, |_| state_s + if_slow(SLOW_STATE_S));
+                self.use_disk(now, takes_s, DiskWork::Write(Some(job), Write::StoreDownload(download)));
+                return Ok(());
+            }
+            Work::LoadDownload => {
+                self.use_disk(now, state_s, DiskWork::LoadDownload(job));
+                return Ok(());
+            }
             Work::List => {
                 self.use_disk(now, 0.0, DiskWork::List(job));
                 return Ok(());
@@ -318,6 +329,7 @@ impl Process {
                 DiskWork::Load(job, _) | DiskWork::LoadUpdate(job, _) if disk.faults.fail_read() => (Some(job), None),
                 DiskWork::Load(job, seal) => (Some(job), disk.load(seal)),
                 DiskWork::LoadShards(job, seal, count) => (Some(job), Some(disk.load_shards(&seal, count))),
+                DiskWork::LoadDownload(job) => (Some(job), disk.load_download()),
                 DiskWork::List(job) => (Some(job), Some(disk.files.keys().copied().map(Payload::hollow).collect())),
                 DiskWork::LoadUpdate(job, seal) => (Some(job), disk.load_update(seal)),
             };

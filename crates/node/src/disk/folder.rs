@@ -34,7 +34,8 @@ const KEY_BYTES: u64 = 64;
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
 const CHECKSUMMED_FILES: [&str; 10] =
     ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "norms", "traffic", "traffic.1"];
-const OTHER_FILES: [&str; 11] = [
+const OTHER_FILES: [&str; 12] = [
+    super::download::DOWNLOAD_FILE,
     super::shards::SHARDS_FILE,
     NEWEST_FILE,
     "seals.log",

@@ -12,6 +12,7 @@
 //! | `keep-all-seals` | nothing; if it is there, `seals.log` keeps the whole chain |
 //! | `addresses`, `port` | where the swarm was last seen, and where this peer last listened |
 //! | `norms` | how large this peer's gradients and the swarm's have been |
+//! | `state.download` | what has come of a long download, until the peer has caught up |
 //! | `optimizer.shards` | the optimizer states that it kept when it left, until the next update is sealed |
 //! | `last-epoch` | the epoch at which it left, until it starts again |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
@@ -28,6 +29,7 @@ mod addresses;
 pub(crate) mod closing;
 mod deletions;
 mod dossier;
+mod download;
 mod error;
 pub mod file;
 mod first_weights;
@@ -63,6 +65,7 @@ pub(crate) use addresses::Addresses;
 pub use closing::is_run_closed;
 pub(crate) use deletions::Deletions;
 pub(crate) use dossier::Dossier;
+pub(crate) use download::{delete_download, download_seal, load_download, store_download};
 pub use error::FolderError;
 pub use file::{UNFINISHED, create_synced_folder, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;

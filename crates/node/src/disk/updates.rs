@@ -63,7 +63,6 @@ impl Updates {
     }
 
     pub(crate) fn store(&self, seal: &Seal, update: Vec<Page>) -> io::Result<()> {
-        let header = file::checksummed(&seal.unchecked());
         file::restore_folder(&self.0)?;
         super::format::raise_for_seal(&self.0, &seal.unchecked())?;
         let mut gain_lengths = Vec::new();
@@ -72,7 +71,7 @@ impl Updates {
             gain_lengths.extend(update.iter().flat_map(|page| (page.gain_bytes() as u32).to_le_bytes()));
         }
         file::replace(&self.path(seal), |file| {
-            file.write_all(&[&(header.len() as u32).to_le_bytes()[..], &header, &gain_lengths].concat())?;
+            file.write_all(&[seal_header(seal), gain_lengths].concat())?;
             update.into_iter().try_for_each(|page| file.write_all(&page.read()?.bytes()))
         })
     }
@@ -99,6 +98,11 @@ impl Updates {
         let paths = files(&self.0, EXTENSION)?;
         paths.iter().filter(|path| is_of(path, seal)).try_for_each(|path| file::patiently(|| fs::remove_file(path)))
     }
+}
+
+pub(super) fn seal_header(seal: &Seal) -> Vec<u8> {
+    let bytes = file::checksummed(&seal.unchecked());
+    [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat()
 }
 
 /// `None` if the file is torn or damaged there.

@@ -152,6 +152,12 @@ impl Driver {
                 self.storage.files.submit(storage::Task::StoreShards(job, seal, states))
             }
             Work::LoadShards(seal) => self.storage.files.submit(storage::Task::LoadShards(job, seal)),
+            Work::StoreDownload(download) => {
+                let pages = |chunks: Vec<Option<Payload>>| chunks.iter().map(|it| it.as_ref().map(page)).collect();
+                let download = download.map(|(seal, chunks)| (seal, pages(chunks)));
+                self.storage.files.submit(storage::Task::StoreDownload(job, download));
+            }
+            Work::LoadDownload => self.storage.files.submit(storage::Task::LoadDownload(job)),
             Work::List => self.storage.files.submit(storage::Task::List(job)),
             Work::StoreUpdate { seal, update } => {
                 self.storage.updates.submit(storage::UpdateTask::Store(job, seal, update.iter().map(page).collect()));

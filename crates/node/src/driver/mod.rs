@@ -185,7 +185,9 @@ impl Driver {
             id,
             network,
             admission,
-            peer: Peer::new(start, clock.now()).with_norms(disk::norms(&folder.path).read().unwrap_or_default()),
+            peer: Peer::new(start, clock.now())
+                .with_norms(disk::norms(&folder.path).read().unwrap_or_default())
+                .with_download(disk::download_seal(&folder.path)),
             rendezvous,
             clock,
             ticked_at: Moment::now(),

@@ -26,6 +26,8 @@ pub(super) enum Task {
     Load(JobId, Seal),
     StoreShards(JobId, Seal, Vec<(u32, Payload)>),
     LoadShards(JobId, Seal),
+    StoreDownload(JobId, Option<(Seal, Vec<Option<Page>>)>),
+    LoadDownload(JobId),
     List(JobId),
     LookForClaim,
     KeepFirstWeights(Vec<Chunk>),
@@ -135,6 +137,19 @@ impl Storage {
                     shards.map(|shard| state(shard).unwrap_or_else(|| Payload::hollow(seal.hash()))).collect()
                 });
                 reports.send(Ok(Event::Finished { job, output: Some(output.unwrap_or_default()) }));
+            }
+            Task::StoreDownload(job, download) => {
+                let stored = match download {
+                    Some((seal, chunks)) => room.fits_state().and_then(|()| disk::store_download(&path, &seal, chunks)),
+                    None => disk::delete_download(&path),
+                };
+                reports.finish(job, "store or delete the download", stored.map(|()| Vec::new()));
+            }
+            Task::LoadDownload(job) => {
+                let payload = |chunk: Option<_>| chunk.map_or_else(|| Payload::hollow(Hash::default()), measured);
+                let chunks = disk::load_download(&path, &charter.model);
+                let chunks = chunks.map(|it| Vec::from_iter(it.into_iter().map(payload)));
+                reports.finish_with(job, "load the download", chunks);
             }
             Task::List(job) => {
                 if let Some((stored, updates)) = unreadable.reread() {

@@ -35,6 +35,7 @@ impl Peer {
         let is_near = |own: &&Seal| is_in_reach(reach(cx), own, self.replica.tip());
         let own = resuming.or(self.replica.position()).filter(is_near).cloned();
         self.replica.may_replay = own.is_some() && resuming.is_some();
+        let own = own.or_else(|| self.replica.found_download(cx).cloned());
         let chain = &mut self.replica.chain;
         let Some(own) = own.filter(|own| own.epoch < chain.first().epoch) else { return };
         let is_linked = chain.prepend(own, cx.charter.staleness);

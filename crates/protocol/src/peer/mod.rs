@@ -56,7 +56,7 @@ use crate::types::payload::{Manifest, Payload};
 use crate::types::plan::Plan;
 use crate::types::progress::Outlook;
 use crate::types::roster::{PeerInfo, Started, Stranger};
-use crate::types::seal::Seal;
+use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::types::timing::HEARTBEAT;
 use crate::wire::action::{Action, JobId};
@@ -206,6 +206,15 @@ impl Peer {
     /// Gives a peer that has just started what it last asked to [remember](Action::RememberNorms).
     pub fn with_norms(mut self, stored: NormMemory) -> Self {
         self.training.own_norms.recall(stored);
+        self
+    }
+
+    /// Gives it the seal of the [download](crate::Work::StoreDownload) on its disk, if there is one.
+    pub fn with_download(mut self, seal: Option<UncheckedSeal>) -> Self {
+        let cx = &self.cx;
+        if let Some(seal) = seal.and_then(|it| it.check(&cx.charter, cx.anchors.organiser(), &*cx.signer).ok()) {
+            self.replica.find_download(seal);
+        }
         self
     }
 
@@ -444,6 +453,7 @@ impl Peer {
         if self.replica.fetch(&mut self.cx, &mut self.exchange, mates, guest, closing) {
             self.round = None;
         }
+        self.replica.keep_download(&mut self.cx, &self.exchange, |cx| self.checkpoints.has_room_for_download(cx));
         self.train();
         match self.advance_round() {
             Some(Outcome::Sealed(seal)) => self.publish(seal),

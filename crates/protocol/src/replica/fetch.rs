@@ -65,6 +65,7 @@ impl Replica {
         if self.refuse_unwitnessed(cx) {
             return true;
         }
+        self.resume_download(cx, exchange);
         exchange.is_behind = !self.is_ready();
         let (update_bytes, state_bytes) = (cx.charter.bytes(Stage::Update), cx.charter.state_bytes());
         let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
@@ -152,7 +153,7 @@ impl Replica {
     }
 
     /// Replays if no more than `replayable` updates are missing and they are still to be had. Otherwise downloads.
-    fn choose_target(&mut self, cx: &Context, exchange: &Exchange, replayable: usize) {
+    fn choose_target(&mut self, cx: &mut Context, exchange: &Exchange, replayable: usize) {
         let outdated = |root: Hash| {
             exchange.whole(root).is_none() && exchange.stalled_for(cx, root) > OUTDATED_AFTER + slow_step(cx)
         };
@@ -167,14 +168,13 @@ impl Replica {
         }
         let download = match (&self.target, since) {
             (Some(target), _) => self.chain.after(target.hash()).is_none_or(|since| {
-                let most = (BACKLOG_BYTES / cx.charter.bytes(Stage::Update).max(1)).max(4);
                 // What can be carried on needs only the next update.
                 let carries = cx.one_state && exchange.share_of(target.state_root()) > 0.0;
                 let is_stuck = |next: &Seal| match carries {
                     true => next.update_root().is_some_and(outdated),
                     false => cx.one_state || outdated(target.state_root()),
                 };
-                since.first().is_some_and(is_stuck) || since.len() as u64 > most
+                since.first().is_some_and(is_stuck) || since.len() as u64 > longest_backlog(cx)
             }),
             (None, Some(since)) => {
                 let updates = since.iter().filter_map(|seal| seal.update_root());
@@ -188,10 +188,15 @@ impl Replica {
             }
             (None, None) => true,
         };
-        if download && !(self.may_replay && self.target.is_none()) {
+        if download && !(self.may_replay && self.target.is_none()) && !self.read_download(cx) {
             self.target = Some(self.tip().clone());
         }
     }
+}
+
+/// How many updates may pile up behind a download.
+pub(super) fn longest_backlog(cx: &Context) -> u64 {
+    (BACKLOG_BYTES / cx.charter.bytes(Stage::Update).max(1)).max(4)
 }
 
 fn slow_step(cx: &Context) -> Duration {

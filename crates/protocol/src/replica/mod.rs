@@ -10,6 +10,7 @@ mod in_place;
 #[cfg(test)]
 mod model;
 mod origin;
+mod partial;
 mod rehearsal;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use self::foresight::Foresight;
 use self::high_water_mark::Mark;
 use self::in_place::Carry;
 use self::origin::Origin;
+use self::partial::Partial;
 use self::rehearsal::Check;
 pub(crate) use self::rehearsal::Rehearsal;
 use crate::runtime::context::Context;
@@ -108,6 +110,7 @@ pub(crate) struct Replica {
     misstep: Option<Hash>,
     /// The seal whose state is being downloaded.
     target: Option<Seal>,
+    partial: Partial,
     /// When the state was last the tip's.
     current_at: Time,
     /// The last few tips that could not be reached, and when each may be tried again. With room for only one, two such would take turns for ever.
@@ -142,6 +145,7 @@ impl Replica {
             reread: None,
             misstep: None,
             target: None,
+            partial: Partial::default(),
             current_at: Time::default(),
             abandoned: VecDeque::new(),
             has_abandoned: false,
@@ -328,6 +332,7 @@ impl Replica {
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         self.mark.on_finished(cx.now, job, output.is_some());
         self.recall.take_if(|ours| *ours == job);
+        self.partial.on_finished(job, output);
         if self.reread.take_if(|ours| *ours == job).and(output).is_some() {
             self.unreadable = None;
         }

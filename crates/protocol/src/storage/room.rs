@@ -145,6 +145,11 @@ impl Checkpoints {
         self.free_bytes(cx).is_none_or(|free| free >= bytes + spare_states(cx) * self.file_bytes(cx))
     }
 
+    /// Whether a part of a state may be stored beside all else, while the last such is still there.
+    pub fn has_room_for_download(&self, cx: &Context) -> bool {
+        !self.has_disk_failed(cx) && self.can_spare(cx, 2 * self.file_bytes(cx))
+    }
+
     /// Whether a state fits now, and would not after so many more bytes.
     pub(super) fn takes_last_room(&self, cx: &Context, bytes: u64) -> bool {
         let state_bytes = self.file_bytes(cx);

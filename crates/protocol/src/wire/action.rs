@@ -245,6 +245,11 @@ pub enum Work {
     /// one's weights and count of updates, or else a [`Payload::hollow`] chunk of this seal's hash. It deletes what follows fewer
     /// updates, and gives no chunks if nothing is left. It waits in the states' queue.
     LoadShards(Seal),
+    /// Writes what has come of a seal's state atomically, in place of any earlier download, or with `None` deletes that. It
+    /// waits in the states' queue. Gives nothing.
+    StoreDownload(Option<(Seal, Vec<Option<Payload>>)>),
+    /// Gives those chunks, unchecked, and a [`Payload::hollow`] one for each that is missing. It waits in the same queue.
+    LoadDownload,
     /// Gives the hash of each stored state's seal, as a [`Payload::hollow`] chunk. It waits in the states' queue.
     List,
     /// Writes a seal with its update atomically, and syncs them. A skip has no chunks. Gives nothing.

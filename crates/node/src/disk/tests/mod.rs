@@ -434,3 +434,21 @@ fn no_two_peers_write_one_folder_though_its_lock_file_or_the_whole_of_it_is_dele
     assert!(matches!(first.lock.renew(), Err(FolderError::InUse(_))));
     assert!(second.lock.renew().is_ok());
 }
+
+#[test]
+fn a_stored_download_comes_back_as_far_as_its_file_goes() {
+    let (folder, charter) = (tempdir().unwrap(), charter("ours"));
+    let (path, seal) = (folder.path().join("state.download"), Seal::genesis(&charter));
+    let pages = state().into_iter().enumerate().map(|(at, chunk)| (at != 1).then(|| Page::new(chunk)));
+    store_download(folder.path(), &seal, pages.collect()).unwrap();
+    assert_eq!(download_seal(folder.path()).unwrap().proposal.hash(), seal.hash());
+    let intact = || {
+        let chunks = load_download(folder.path(), &charter.model).unwrap().into_iter().zip(state());
+        Vec::from_iter(chunks.map(|(read, chunk)| read.is_some_and(|it| it.hash() == chunk.hash())))
+    };
+    assert_eq!(intact(), [true, false, true, true]);
+    edit(&path, |bytes| _ = bytes.pop());
+    assert_eq!(intact(), [true, false, true, false]);
+    edit(&path, |bytes| bytes[9] ^= 1);
+    assert!(download_seal(folder.path()).is_none() && !path.exists());
+}
