@@ -185,3 +185,14 @@ fn a_backup_gives_orders_though_the_organisers_own_invitation_has_been_revoked_s
     // The folder cannot know whether that name has been invited again, or with a vote.
     run.attempt(&format!("invite organiser --dir other --peer {}", ada.place)).assert_refused("--vote or --no-vote");
 }
+
+#[test]
+fn a_backup_that_lacks_only_an_amendment_is_noticed_too() {
+    let (run, first) = Run::begin("");
+    let amend = |rate| run.succeed(&format!("amend --dir office --peer {} --lr {rate} --yes", first.place));
+    amend(0.5);
+    shell(&run, "cp -a office backup");
+    amend(0.25);
+    shell(&run, "cp -a backup/. office");
+    run.attempt("invite ada --dir office --no-vote").assert_refused("--vouch");
+}

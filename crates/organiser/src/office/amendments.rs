@@ -78,6 +78,8 @@ impl Office {
         let signed = request.signed_amendments(&self.charter().run(), &approval).expect("they have just been signed");
         format::raise(&self.folder, signed.folder_format())?;
         file::write(&self.folder.join(AMENDMENTS_FILE), &file::checksummed(&signed))?;
+        // So that a backup from before them is noticed, even if it is put back over this very folder.
+        self.certainty()?.write(&self.folder)?;
         Ok(approval)
     }
 }
