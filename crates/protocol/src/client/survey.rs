@@ -252,6 +252,11 @@ impl Survey {
         self.long_log.as_ref().is_some_and(|log| self.now - log.moved_at < LOG_PATIENCE) && self.is_behind()
     }
 
+    /// How long the visit has lasted.
+    pub fn age(&self) -> Duration {
+        self.began.map_or(Duration::ZERO, |began| self.now - began)
+    }
+
     pub fn has_begun(&self) -> bool {
         self.began.is_some()
     }
@@ -288,10 +293,9 @@ impl Survey {
 
     /// Whether there is no use in waiting for the voters' word.
     pub fn has_waited_in_vain(&self) -> bool {
-        let has_waited = self.began.is_some_and(|began| self.now - began >= CONFIRMATION);
         let is_in_vain =
             !self.is_fresh() || self.has_conflict || self.words_of_lone_voters().any(|it| it == Some(false));
-        self.is_complete() && (is_in_vain || has_waited)
+        self.is_complete() && (is_in_vain || self.age() >= CONFIRMATION)
     }
 
     /// Whether its list of voters is confirmed too. A read names only the floor, which a handover need not move.

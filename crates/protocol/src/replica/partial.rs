@@ -16,7 +16,7 @@ use crate::wire::action::{JobId, Work};
 /// A download is stored no oftener than this, so one that meets the minute costs no writing.
 const STORE_EVERY: Duration = Duration::from_secs(40);
 /// Nor before so much more of the state has come, or once no more than twice that is missing. That bounds the writing
-/// to under three states.
+/// to under two states.
 const STORED_STEP: f64 = 0.15;
 
 #[derive(Default)]

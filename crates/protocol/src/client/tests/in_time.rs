@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::types::anchor::{AnchorLog, Floor};
+use crate::types::charter::Halt;
 use crate::types::time::ms;
 use crate::wire::message::{AnchorMessage, Read};
 
@@ -19,6 +20,7 @@ pub(super) struct Scene {
     anchored_at: Option<Time>,
     /// The floor that the voters name if they are read, if they can be reached.
     read_floor: Option<Floor>,
+    halt: Option<Halt>,
     time_per_anchor: Duration,
     /// How long the answers of the three voters take beyond that.
     voters_delay: Duration,
@@ -38,8 +40,19 @@ impl Scene {
         };
         let (visitor, now) = (Visitor::new(arrival, Time::default()), Time::default());
         let (time_per_anchor, voters_delay, in_flight) = (CABLE, Duration::ZERO, Vec::new());
-        let (anchored_at, read_floor) = (None, None);
-        Self { anchored_at, read_floor, visitor, peers, now, time_per_anchor, voters_delay, anchors_sent: 0, in_flight }
+        let (anchored_at, read_floor, halt) = (None, None, None);
+        Self {
+            anchored_at,
+            read_floor,
+            halt,
+            visitor,
+            peers,
+            now,
+            time_per_anchor,
+            voters_delay,
+            anchors_sent: 0,
+            in_flight,
+        }
     }
 
     fn step(&mut self) {
@@ -83,6 +96,7 @@ impl Scene {
                 && let Visit::Catalogue(catalogue) = &mut **visit
             {
                 catalogue.holdings.age = self.anchored_at.map(|at| (self.now - at).into());
+                catalogue.holdings.halt = self.halt;
                 catalogue.holdings.version = if self.anchored_at.is_some() { crate::VERSION } else { 0 };
             }
             let delay = if index < 3 { self.voters_delay } else { Duration::ZERO };
@@ -215,6 +229,19 @@ fn a_draft_no_longer_holds_once_a_peer_turns_up_that_knows_of_a_later_floor() {
         (scene.peers[0].anchors, scene.peers[1].conduct) = (anchors(&[1, 3]), Conduct::Honest);
         scene.pass(3);
         assert!(!scene.still_holds(&draft), "{wish:?}");
+    }
+}
+
+#[test]
+fn just_after_a_halt_it_waits_a_while_for_the_last_state_to_be_saved() {
+    for (saves, epoch) in [(&[1, 3][..], 3), (&[1], 1)] {
+        let holder = Script { is_fresh: true, ..saving(&[1], honest(3, &[3, 1])) };
+        let mut scene = Scene { halt: Some(Halt::Ended), ..Scene::new(vec![holder; 3]) };
+        scene.visitor.fetch(Wish::Saved, (0..CHUNKS).collect());
+        scene.pass(20);
+        assert!(scene.visitor.outcome().is_none());
+        scene.peers.iter_mut().for_each(|peer| peer.anchors = anchors(saves));
+        assert_eq!(scene.until(Visitor::outcome).unwrap().seal.epoch, Epoch(epoch));
     }
 }
 

@@ -108,9 +108,20 @@ impl Visitor {
         match self.wish {
             None => false,
             Some(Wish::Epoch(_) | Wish::Seal(_)) => true,
-            Some(Wish::Saved | Wish::Newest) => self.survey.has_settled(),
+            Some(Wish::Saved | Wish::Newest) => self.survey.has_settled() && !self.awaits_last_save(),
             Some(Wish::Best) => self.survey.has_searched_widely(),
         }
+    }
+
+    /// Whether the run has paused or ended, and the voters are about to save its last state.
+    pub(super) fn awaits_last_save(&self) -> bool {
+        let saved = self.saved().map_or(0, |saved| saved.closed);
+        let is_beyond = |(tier, held): (Tier, Rank)| tier >= Tier::HasHead && held.closed > saved;
+        self.wish == Some(Wish::Saved)
+            && self.survey.is_fresh()
+            && self.survey.anchors.voters().can_save()
+            && self.survey.age() < self.saving_patience()
+            && self.survey.holdings().any(|(_, it)| it.halt.is_some() && it.held.is_some_and(is_beyond))
     }
 
     /// The worst that the newest state may be. Saved epochs are given up only if no peer says that it has them, or may have.

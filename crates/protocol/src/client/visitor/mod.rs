@@ -154,7 +154,7 @@ impl Visitor {
     /// Lets time pass.
     pub fn tick(&mut self, now: Time) {
         self.survey.now = now;
-        if !self.survey.has_begun() || self.survey.is_fetching_log() {
+        if !self.survey.has_begun() || self.survey.is_fetching_log() || self.awaits_last_save() {
             self.progress_at = now;
         }
         self.survey.advance();
@@ -184,6 +184,9 @@ impl Visitor {
 
     /// The state that it was sent for, or why that is not to be had, once it knows.
     pub fn outcome(&mut self) -> Option<Result<StateCopy, VisitError>> {
+        if self.download.is_none() && self.awaits_last_save() {
+            return None;
+        }
         let waited = self.survey.now - self.progress_at;
         let is_deserted = self.is_deserted();
         let on_disk = self.disk.states.iter().position(|seal| Some(seal.rank()) == self.target());
