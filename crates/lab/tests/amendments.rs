@@ -141,3 +141,24 @@ fn storms_with_amendments_break_no_promise_and_lose_none() {
     // In 96 and 208 a skip left a straggler two epochs behind. In 205 a peer on an old disk stayed in a pause that was over.
     crate::pinned::replay(&[1_000_000_000_096, 1_000_000_000_205, 1_000_000_000_208]);
 }
+
+/// The links set the pace, so the quick trainer counts epochs faster alone than the swarm does.
+#[test]
+#[should_panic(expected = "known issue WRONG 2260")]
+fn a_branch_that_is_lost_uses_up_none_of_the_epochs_before_a_planned_end() {
+    let text = "seed = 1\nduration_s = 200
+        event = [{ at_s = 30, do = 'partition', class = 'quick', count = 1, for_s = 50 }]
+        run = { target_samples = 120, padding_mb = 0.5, checkpoint_every = 5 }
+        class = [{ name = 'home', count = 4, samples_per_s = 20, up_mbit = 4, latency_ms = 10 },
+                 { name = 'quick', count = 1, samples_per_s = 200, up_mbit = 4, latency_ms = 10 }]";
+    let interventions = vec![amend(15.0, Change::Halt(Some(Halt::Ended)), 50)];
+    let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options { interventions, ..Options::default() });
+    let last = &seals(&played)[0];
+    assert!(played.report.violations.is_empty() && last.amendments == 1 && last.epoch > 50, "{}", played.report);
+    assert!(
+        last.closed + 5 > last.epoch,
+        "known issue WRONG 2260: it ends at {} after {} updates",
+        last.epoch,
+        last.closed
+    );
+}
