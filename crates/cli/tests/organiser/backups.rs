@@ -194,5 +194,5 @@ fn a_backup_that_lacks_only_an_amendment_is_noticed_too() {
     shell(&run, "cp -a office backup");
     amend(0.25);
     shell(&run, "cp -a backup/. office");
-    run.attempt("invite ada --dir office --no-vote").assert_refused("--vouch");
+    sign(&run, "office", "").assert_refused(WARNING);
 }
