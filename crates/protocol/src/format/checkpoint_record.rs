@@ -8,6 +8,11 @@ use swarmstep_tensor::Hash;
 /// By the hash of the checkpoint's seal.
 pub(crate) type Records = BTreeMap<Hash, Record>;
 
+/// The entry which says that the log of this era has forked. No seal has its key, so a release that does not know it drops it.
+pub(crate) fn fork_record(era: u64) -> (Hash, Record) {
+    (Hash::default(), Record::Unnamed { era, had_quorum: true })
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// No anchor or lock is known to have named it, and there has been no order since it was sealed or stored.

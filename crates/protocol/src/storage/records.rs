@@ -4,7 +4,7 @@
 //! notes each fact while it can be had, and keeps the notes in its vote file. A checkpoint with no note may have been saved.
 
 use super::{Checkpoints, Condition, Stored, has_holders};
-use crate::format::checkpoint_record::{Record, Records};
+use crate::format::checkpoint_record::{Record, Records, fork_record};
 use crate::runtime::context::Context;
 use crate::types::anchor::{AnchorBody, AnchorLog, Tier};
 use crate::types::branch::{Checkpoint, Rank};
@@ -109,7 +109,10 @@ impl Checkpoints {
 
     /// Brings the records up to date. A state that can never be saved has none.
     pub(super) fn review(&mut self, cx: &mut Context, outlook: &Outlook) {
-        let (before, mut records) = (&self.records, Vec::with_capacity(self.stored.len()));
+        let (before, mut records) = (&self.records, Vec::with_capacity(self.stored.len() + 1));
+        let (key, fork) = fork_record(cx.anchors.id().era);
+        let has_forked = self.has_conflict || before.get(&key) == Some(&fork);
+        records.extend(has_forked.then_some((key, fork)));
         for Stored { seal, checkpoint, condition } in self.stored.values() {
             let asked = self.reservation.as_ref().and_then(|it| it.era_of(seal.rank()));
             let reserved = match before.get(&seal.hash()) {
@@ -135,7 +138,7 @@ impl Checkpoints {
             let old = before.get(&seal.hash()).copied().unwrap_or(first);
             let new = match old.next(seal, &cx.anchors, outlook) {
                 // The other log has had a quorum, and any state may have come from its peers.
-                Record::Unnamed { era, .. } if self.has_conflict => Record::Unnamed { era, had_quorum: true },
+                Record::Unnamed { era, .. } if has_forked => Record::Unnamed { era, had_quorum: true },
                 new => new,
             };
             if new == Record::SetAside && old != new {

@@ -284,6 +284,29 @@ fn a_checkpoint_that_is_copied_after_an_order_is_set_aside_if_it_was_sealed_befo
 }
 
 #[test]
+fn a_forked_log_is_remembered_through_anchors_and_restarts_until_an_order() {
+    let seals = history(20);
+    for (is_ordered, stays) in [(false, true), (true, false)] {
+        let (mut cx, mut met) =
+            (anchored(&[&seals[10]], 3), Checkpoints { has_conflict: true, ..Checkpoints::default() });
+        follow(&mut met, &mut cx, &seals[10]);
+        let mut restarted = Checkpoints::default();
+        restarted.recall(&mut cx, met.records().clone(), &seals[10], None);
+        if is_ordered {
+            overrule(&mut cx, &seals[10], false);
+        }
+        let eras = Eras { order: cx.anchors.id().era, ..Eras::default() };
+        let theirs = sealed(Body { eras, ..closing(&seals[19], 5, &chunks(-1.0)) });
+        restarted.store(&mut cx, &theirs, &chunks(-1.0).into(), true);
+        follow(&mut restarted, &mut cx, &seals[10]);
+        restarted.stored.values_mut().for_each(|stored| stored.condition = Condition::Verified);
+        save(&mut cx, &seals[20], 3);
+        follow(&mut restarted, &mut cx, &seals[20]);
+        assert_eq!(restarted.holds(&theirs.checkpoint()), stays);
+    }
+}
+
+#[test]
 fn a_checkpoint_that_was_sealed_after_an_order_gets_no_receipt_until_the_holder_has_that_order() {
     let seals = history(20);
     let late = sealed(Body { eras: Eras { order: 3, ..Eras::default() }, ..closing(&seals[19], 0, &chunks(20.0)) });
