@@ -13,7 +13,9 @@ from .step_cases import black_out_and_return_in_parts, strike
 from .swarm import Stuck, Swarm
 
 WAIT_S = 45
-"""Longer than voters wait for each other after a power cut."""
+"""Longer than voters wait for each other after a power cut, unless two snapshots among them could hide a save."""
+ABSENT_VOTERS_S = 300
+"""How long they wait then."""
 
 
 def come_and_train(swarm: Swarm, peers: Sequence[int]) -> None:
@@ -35,8 +37,8 @@ def go_to_bed(swarm: Swarm) -> list[int]:
 
 
 def pinned_reboots(swarm: Swarm) -> None:
-    """A newcomer trains beside the steward. That reboots, and they wait for two of the last three. On the next night
-    the steward is off, and the last three save nothing without it."""
+    """A newcomer trains beside the steward. That reboots, and they wait for two of the last three, and then five
+    minutes for the third. On the next night the steward is off, and the last three save nothing without it."""
     _, newcomers = small(swarm, 4 + swarm.seed % 2, 1)
     last = go_to_bed(swarm)
     with swarm.expecting("no saves"):
@@ -46,7 +48,10 @@ def pinned_reboots(swarm: Swarm) -> None:
             swarm.start([0, *newcomers])
             swarm.hold(WAIT_S)
     swarm.expect_notice(newcomers, "who is away", f"peer-{last[0]}")
-    come_and_train(swarm, last[:2])
+    with swarm.expecting("silence", [0, *newcomers, *last[:2]]):
+        swarm.start(last[:2])
+        swarm.hold(ABSENT_VOTERS_S)
+    come_and_train(swarm, [])
     swarm.calm()
     last = go_to_bed(swarm)
     swarm.power_off()

@@ -1,6 +1,6 @@
 # LATE 1860: a holder that returns just as the voters give it up costs 25 s, and its epochs
 
-**Open.** Nothing saved is lost.
+**Fixed.** Nothing saved was lost.
 
 ## How it showed
 
@@ -14,8 +14,9 @@ So the three wait for a state that nobody has, until they start a new round.
 
 ## Fix
 
-Not tried. A voter that has precommitted could finish that anchor before it takes a longer branch.
+That of [LOST 2052](lost-2052-idle-quorum-discards-work.md): the holder stays on its branch, and the voters follow it though they have just anchored theirs.
 
 ## Test
 
-`a_holder_that_returns_just_as_the_voters_give_it_up_keeps_its_epochs`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+`a_holder_that_returns_just_as_the_voters_give_it_up_keeps_its_epochs`, in `crates/lab/tests/known_issues.rs`, plays that storm. There the voters [wait longer](lost-2050-two-snapshots-of-four.md), which would hide the bug.
+So it also plays the same storm with no steward and the holder 0.05 s later, which failed in the same way.

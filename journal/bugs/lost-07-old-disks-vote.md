@@ -111,7 +111,7 @@ The test is `a_first_answer_beside_the_only_voters_snapshot_has_what_was_saved`,
 
 These are limits. A snapshot with its memory needs no claim.
 
-**A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot
+**A quorum comes back on snapshots, while every voter that knows better stays away for longer than [it is waited for](lost-2050-two-snapshots-of-four.md).** It then saves a second history. In `old_disks.rs`, one snapshot
 among four voters loses nothing, and after two both sides warn and keep their checkpoints.
 
 No rule can prevent that and still bear a dead machine. Take two runs that are alike until a time T. In one, the power fails at T and one voter

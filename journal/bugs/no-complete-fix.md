@@ -74,7 +74,9 @@ Test: `no_peer_serves_ten_times_the_lookups_of_the_median_one`. The freezes and 
 
 ## LIMIT 11: the minute for an absent voter is the whole of promise 4's
 
-This is no longer so: the wait is 40 s ([one-promise-about-disks](../one-promise-about-disks.md)). Up to c82c81d5 a quorum waited a minute after a blackout for any voter that was away, so its first answers came just after 60 s.
+Up to c82c81d5 a quorum waited a minute after a blackout for any voter that was away, so its first answers came just after 60 s. The wait is now 40 s ([one-promise-about-disks](../one-promise-about-disks.md)),
+but five minutes while two snapshots among the restarted voters could hide a save ([LOST 2050](lost-2050-two-snapshots-of-four.md)). Those voters cannot tell a dead voter from a late one that knows better, so they cannot keep both
+promise 4's minute and what is saved. What is saved comes first.
 
 ## LIMIT 12: voters cannot know of a forced recovery that they have missed
 

@@ -124,10 +124,12 @@ fn saves_after_being_switched_off(seed: u64, quits: &str, early: usize, late: us
     let joins =
         joins.map(|(class, count)| format!(", {{ at_s = 300, do = 'join', class = '{class}', count = {count} }}"));
     let text = format!(
-        "duration_s = 480
+        "duration_s = {}
         run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2 }}
         class = [{{ name = 'early', count = 8, {link} }}, {{ name = 'late', count = 4, {link} }}]
         event = [{quits}{}]",
+        // Three voters of four wait five minutes for the fourth.
+        if early + late == 3 { 780 } else { 480 },
         joins.collect::<String>()
     );
     saves(&play(seed, &text, &Options::default())).any(|(t, _)| t > 300.0)

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use swarmstep_lab::record::{Entry, Line};
+use swarmstep_lab::record::{Entry, History, Line};
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Options};
+use swarmstep_lab::sim::{self, Options, Played};
 
 const STRIKE_S: f64 = 60.0;
 /// Promise 4's minute, less a margin for real machines.
@@ -15,6 +15,7 @@ const CUT: &str = "do = 'partition', class = 'trainer'";
 const HELPERS_MUTE: &str = "do = 'partition', class = 'helper', one_way = true";
 const TRAINERS_MUTE: &str = "do = 'partition', class = 'trainer', one_way = true";
 const HELPERS_SLEEP: &str = "do = 'sleep', class = 'helper'";
+const HELPERS_RESTART: &str = "do = 'kill', class = 'helper'";
 
 #[derive(Clone, Copy, Debug)]
 struct Story {
@@ -49,8 +50,8 @@ impl Story {
     }
 
     /// Insists that every peer is soon backed, at an epoch no lower than any had reached during the fault.
-    fn assert_mends(self) {
-        for seed in 1..=4 {
+    fn assert_mends(self) -> Vec<Played> {
+        let play = |seed| {
             let options = Options { voteless: vec!["trainer".into()], ..Options::default() };
             let played = sim::play(&self.scenario(seed), &options);
             assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
@@ -71,14 +72,56 @@ impl Story {
             let backed = backed.len() as u32;
             assert_eq!(backed, self.helpers.0 + self.helpers.1 + self.trainers, "seed {seed} of {self:?}");
             assert!(played.report.passed(), "seed {seed} of {self:?}: {}", played.report);
+            played
+        };
+        (1..=4).map(play).collect()
+    }
+
+    /// Insists too that the run goes on from what the trainers did during the fault.
+    fn assert_keeps_the_work(self) {
+        for played in self.assert_mends() {
+            let mut applied = played.lines.iter().filter(|line| line.t < STRIKE_S + self.for_s).filter_map(|line| {
+                let Entry::Applied { seal, .. } = line.entry else { return None };
+                Some((line.t, seal))
+            });
+            let (history, (at_s, work)) = (History::of(&played.lines), applied.next_back().unwrap());
+            assert!(at_s > STRIKE_S + self.for_s / 2.0, "the trainers stopped in {self:?}");
+            assert!(history.descends(history.last().last().unwrap().sealed.seal, work), "work is lost in {self:?}");
         }
     }
 }
 
 #[test]
+fn a_first_peer_that_does_not_train_follows_its_friend_after_a_sleep_a_restart_or_a_cut() {
+    for (fault, for_s) in [(HELPERS_SLEEP, 60.0), (HELPERS_SLEEP, 15.0), (HELPERS_RESTART, 27.0), (CUT, 60.0)] {
+        Story { helpers: (1, 0), trainers: 1, epoch_s: 1, fault, for_s }.assert_keeps_the_work();
+    }
+}
+
+#[test]
+fn an_idle_quorum_of_three_follows_the_trainers_from_whom_it_was_cut_off() {
+    for (fault, for_s) in [(CUT, 20.0), (CUT, 30.0), (CUT, 300.0), (HELPERS_MUTE, 30.0), (TRAINERS_MUTE, 30.0)] {
+        Story { helpers: (3, 0), trainers: 5, epoch_s: 1, fault, for_s }.assert_keeps_the_work();
+    }
+}
+
+/// The trainers can reach the voters only when those have long been at work again.
+#[test]
+fn a_larger_quorum_that_has_been_away_follows_the_trainers_however_late_it_meets_them() {
+    const SLEEP_AND_CUT: &str = "do = 'sleep', class = 'helper', share = 1.0, for_s = 40 },
+                                 { at_s = 59, do = 'partition', class = 'trainer'";
+    const RESTART_AND_CUT: &str = "do = 'kill', class = 'helper', share = 1.0, for_s = 10 },
+                                   { at_s = 59, do = 'partition', class = 'trainer'";
+    for fault in [SLEEP_AND_CUT, RESTART_AND_CUT] {
+        Story { helpers: (5, 0), trainers: 2, epoch_s: 2, fault, for_s: 120.0 }.assert_keeps_the_work();
+    }
+}
+
+/// Its guard is up, so it cannot tell their state from a forged one.
+#[test]
 fn trainers_that_have_gone_far_along_the_branch_of_an_idle_quorum_yield_to_it() {
     for (fault, for_s) in [(CUT, 20.0), (CUT, 30.0), (CUT, 300.0), (HELPERS_MUTE, 30.0), (TRAINERS_MUTE, 30.0)] {
-        Story { helpers: (3, 0), trainers: 5, epoch_s: 1, fault, for_s }.assert_mends();
+        Story { helpers: (5, 0), trainers: 5, epoch_s: 1, fault, for_s }.assert_mends();
     }
 }
 

@@ -403,10 +403,10 @@ fn a_peer_keeps_a_checkpoint_that_it_has_fetched_from_the_other_side_of_a_forked
     crate::pinned::replay(&[110_003_888]);
 }
 
+/// In the first case the voters still wait for the holder, since their steward could have signed a warrant. The second has none.
 #[test]
-#[should_panic(expected = "known issue LATE 1860")]
 fn a_holder_that_returns_just_as_the_voters_give_it_up_keeps_its_epochs() {
-    play_known_case("LATE 1860", 110_003_346, "was back in time");
+    crate::pinned::replay(&[110_003_346, 1_860]);
 }
 
 #[test]

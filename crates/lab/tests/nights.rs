@@ -201,21 +201,23 @@ struct Days {
 ///
 /// Those who `have_met` were all online for a moment at the launch.
 fn friends_days(seed: u64, exit: &str, Days { server_reboots, have_met, timer, bugs }: Days) -> (f64, bool) {
+    // After a reboot three voters wait five minutes for the fourth, which must not be five of their hours.
+    let hour_s = if have_met && server_reboots && timer.is_none() { 10 * HOUR_S } else { HOUR_S };
     let peers = [&[("server", true, true)], &HOURS.map(|(name, _)| (name, have_met, false))[..]].concat();
     let goodbyes = (0..).zip(HOURS.iter().rev()).map(|(turn, (peer, _))| event(10 + 10 * turn, exit, peer));
     let mut events = Vec::from_iter(goodbyes.filter(|_| have_met));
     for day in [0, 24] {
         for (peer, (from, until)) in HOURS.iter().flat_map(|(peer, hours)| hours.iter().map(move |it| (peer, it))) {
-            events.extend([event((day + from) * HOUR_S, "join", peer), event((day + until) * HOUR_S, exit, peer)]);
+            events.extend([event((day + from) * hour_s, "join", peer), event((day + until) * hour_s, exit, peer)]);
         }
-        let at_s = (day + 5) * HOUR_S;
+        let at_s = (day + 5) * hour_s;
         events
             .extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'reboot', class = 'server', for_s = 5 }}")));
     }
-    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, timer, bugs);
+    let played = play_with_timer(seed, &peers, &events, 48 * hour_s, timer, bugs);
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
     let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
-    let saves = saves_since(&played, 42 * HOUR_S);
+    let saves = saves_since(&played, 42 * hour_s);
     println!("{exit}, reboots {server_reboots}: {:.1}% of the hours, saves {saves}", 100.0 * trained_s / online_s);
     (trained_s / online_s, saves)
 }
@@ -270,19 +272,25 @@ fn mornings(bugs: &[&str], night: impl Fn(u32, &str) -> String) {
         order.shuffle(&mut rng);
         let back = &order[..returning];
         events.extend((0..).zip(back).map(|(turn, peer)| event(MORNING_S + 2 * turn, "join", peer)));
-        let play = |timer| {
-            play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, timer, bugs)
+        let play_for = |morning_s, timer| {
+            play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + morning_s, timer, bugs)
         };
+        let play = |timer| play_for(150, timer);
         let played = play(None);
 
         let voters = voters_at(&played, MORNING_S);
         let present = voters.iter().filter(|voter| back.contains(voter)).count();
         let quorum = if voters.len() <= 3 { voters.len() } else { voters.len() * 3 / 5 + 1 };
+        // Three of four first wait five minutes for the fourth.
+        let played = match (present, voters.len()) {
+            (3, 4) => &play_for(150 + 300, None),
+            _ => &played,
+        };
         let last = |peer: &str, is_wanted: fn(&Entry) -> bool| {
-            lines_since(&played, MORNING_S).filter(|line| is_of(line, peer) && is_wanted(&line.entry)).last()
+            lines_since(played, MORNING_S).filter(|line| is_of(line, peer) && is_wanted(&line.entry)).last()
         };
         let trains = back.iter().all(|peer| last(peer, |it| matches!(it, Entry::Applied { .. })).is_some());
-        let (saves, of) = (saves_since(&played, MORNING_S), voters.len());
+        let (saves, of) = (saves_since(played, MORNING_S), voters.len());
         println!("{returning} return, {present} of {of} voters {voters:?}: trains {trains}, saves {saves}");
 
         // A short list with the founder in it needs the founder.

@@ -140,7 +140,8 @@ fn a_swarm_that_is_switched_off_slowly_restarts_with_each_quorum_of_its_last_vot
     for away in last {
         let back = last.iter().filter(|name| **name != away);
         let joins = Vec::from_iter(back.map(|name| format!("{{ at_s = 120, do = 'join', class = '{name}' }}")));
-        let played = play(1, &classes, &format!("{quits}, {}", joins.join(", ")), 260);
+        // They wait five minutes for the fourth.
+        let played = play(1, &classes, &format!("{quits}, {}", joins.join(", ")), 260 + 300);
         assert!(saves_after(&played, 120.0), "without {away}, of {:?}", voters(&played, 120.0));
     }
 }

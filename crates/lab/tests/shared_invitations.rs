@@ -85,7 +85,9 @@ fn invitations_that_have_gone_do_not_make_a_newcomer_the_fourth() {
 
 #[test]
 fn once_four_invitations_have_met_one_of_them_gains_no_votes_when_the_others_leave() {
-    let steps = [("join", vec![8]), ("quit", vec![8]), ("restart", vec![0, 1])];
+    let mut steps = vec![("join", vec![8]), ("quit", vec![8]), ("restart", vec![0, 1])];
+    // The two that have restarted wait five minutes for the one that has quit.
+    steps.resize(steps.len() + 300 / STEP_S, ("rest", Vec::new()));
     let played = assert_saves(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &steps);
     for line in played.lines.iter().filter(|line| line.t > 2.0 * STEP_S as f64) {
         let Entry::Anchored(anchor) = &line.entry else { continue };

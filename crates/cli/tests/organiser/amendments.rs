@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use nix::sys::signal::Signal;
 use swarmstep_node::trust::{Request, Subject};
 use swarmstep_organiser::office::Office;
 use swarmstep_protocol::{Amendment, Amendments, Change, Epoch, Halt, Proof, Seal};
@@ -12,6 +13,7 @@ use crate::orders::{answering, name_in_office, with_offline_key};
 use crate::program::{Program, eventually};
 use crate::run::{Helper, Outcome, RECIPE, Run};
 use crate::trainer::Training;
+use crate::warrants::have_voters;
 
 /// The first weight after these seals, if the rate was 1 before the epoch `from` and a quarter since.
 fn first_weight(seals: &[Seal], from: u64) -> f32 {
@@ -41,7 +43,8 @@ fn an_amendment_outlasts_a_rollback_and_a_blackout_and_the_run_then_ends_and_is_
     let (_, log) = swarmstep_node::disk::read_votes(&run.path("first")).unwrap();
     assert_eq!(log.iter().find_map(|it| it.ordered_amendments()).map(|it| it.list().len()), Some(3));
     let first = run.start("first", "");
-    let mut others = ["ada", "ben"].map(|name| run.start(name, &format!("--peer {}", first.place)));
+    // The trainer's folder comes back as a helper, or the other three would wait five minutes for it.
+    let mut others = ["ada", "ben", "trainer"].map(|name| run.start(name, &format!("--peer {}", first.place)));
     others.iter_mut().for_each(|helper| drop(helper.program.says("In step with the swarm")));
     name_in_office(&run, &first);
     run.attempt("amend --dir office --close --yes").assert_refused("has not ended");
@@ -455,7 +458,12 @@ fn a_backup_asks_before_its_order_gives_up_amendments_that_nothing_in_reach_has(
 #[test]
 fn an_offline_keys_order_for_overruled_peers_does_not_drop_what_the_others_have_confirmed() {
     let (run, helpers, trainer, _) = swarm("");
-    drop((helpers, trainer));
+    // Ada stays away later, and only four voters of five go on without a long wait.
+    let cleo = run.join("cleo", &helpers[0], "");
+    trainer.until(|seal| seal.roster.0.len() == 5);
+    eventually("five voters", || have_voters(&run, 5));
+    helpers.iter().for_each(|helper| helper.program.signal(Signal::SIGSTOP));
+    drop((helpers, cleo, trainer));
     let ada = run.start("ada", "");
     for command in ["recover --force", "amend --pause"] {
         let outcome = with_offline_key(&run, &format!("{command} --dir ada --offline"));
@@ -463,7 +471,8 @@ fn an_offline_keys_order_for_overruled_peers_does_not_drop_what_the_others_have_
     }
     drop(ada);
     let first = run.start("first", "");
-    let (mut ben, trainer) = (run.start("ben", &format!("--peer {}", first.place)), Training::join(&run, &first));
+    let [mut ben, _cleo] = ["ben", "cleo"].map(|name| run.start(name, &format!("--peer {}", first.place)));
+    let trainer = Training::join(&run, &first);
     ben.program.says("In step with the swarm");
     let rollback = format!("rollback --to {} --force --reached 500", run.anchor("first").floor.rank.epoch);
     run.attempt(&format!("{rollback} --dir office --yes --peer {}", first.place)).assert_refused("--pasted yes");

@@ -33,7 +33,7 @@ pub fn friends() -> (Run, [Helper; 3], Training, u64) {
     (run, helpers, trainer, steps)
 }
 
-fn have_voters(run: &Run, count: usize) -> Option<()> {
+pub fn have_voters(run: &Run, count: usize) -> Option<()> {
     let voters = |name| Some(read_votes(&run.path(name)).ok()?.1.pop()?.body.voters.as_ref()?.list().len());
     ["ada", "ben", "cleo", "trainer"].into_iter().all(|name| voters(name) == Some(count)).then_some(())
 }

@@ -17,6 +17,8 @@ pub const CALM_S: f64 = 60.0;
 const FIND_ROOM_S: f64 = 10.0;
 /// How long it may take from the end of a wait to the first answer: a round, an anchor and a skip.
 const FIRST_ANSWER_S: f64 = 10.0;
+/// A quorum in which two snapshots could hide a save waits this long for the absent voters.
+const ABSENT_VOTERS_S: f64 = 300.0;
 /// A guest that has caught up later than this before a seal may be too late for that seal's roster.
 const CHECK_IN_S: f64 = 3.0;
 /// A checkpoint must be saved if its epoch began this long after the last churn. Earlier rosters may lack a newcomer.
@@ -57,6 +59,8 @@ struct Peer {
     guest_since_s: Option<f64>,
     /// The last anchor until which its wait had a cause.
     had_cause_at_s: Option<f64>,
+    /// Since when this process has said that it waits for those who are away, with no sleep and no want of a quorum between.
+    awaits_voters_since_s: Option<f64>,
 }
 
 /// Whether every first answer waits for this, also after another wait has ended.
@@ -110,6 +114,8 @@ struct Swarm<'a> {
     /// Each peer is reported once in a calm.
     blamed: HashSet<&'a Name>,
     is_saving_blamed: bool,
+    /// When saving was last seen to wait for absent voters, with cause.
+    voters_awaited_at_s: f64,
 }
 
 pub(super) fn check<'a>(
@@ -122,8 +128,19 @@ pub(super) fn check<'a>(
     let epoch_s = median_epoch_s(history);
     let ((peers, blamed), circles) = (Default::default(), Circles::new(lines));
     let (holdings, churn_at_s) = (Holdings::new(history), f64::MAX);
-    let mut swarm =
-        Swarm { history, epoch_s, peers, circles, holdings, saves, churn_at_s, blamed, is_saving_blamed: false };
+    let (is_saving_blamed, voters_awaited_at_s) = (false, f64::MIN);
+    let mut swarm = Swarm {
+        history,
+        epoch_s,
+        peers,
+        circles,
+        holdings,
+        saves,
+        churn_at_s,
+        blamed,
+        is_saving_blamed,
+        voters_awaited_at_s,
+    };
     let mut taken = HashSet::new();
     let (mut compare_at_s, mut previous_s) = (f64::MIN, f64::MIN);
     for line in lines {
@@ -211,6 +228,7 @@ impl<'a> Swarm<'a> {
                     (peer.at, peer.wait, peer.waited, peer.guest_since_s) = (None, None, None, None);
                     peer.is_catching_up = false;
                 }
+                peer.awaits_voters_since_s = (peer.wait == Some(Wait::Voters)).then_some(line.t);
                 peer.has_joined &= !peer.exit.is_some_and(Exit::clears_disk);
             }
             Entry::Offline { how } => peer.exit = Some(how),
@@ -219,6 +237,11 @@ impl<'a> Swarm<'a> {
                 let ended = peer.wait.filter(|&ended| !is_last_step(ended) || peer.just_waited_for(line.t).is_none());
                 (peer.wait, peer.waited) = (wait, ended.map(|ended| (ended, line.t)).or(peer.waited));
                 peer.guest_since_s = peer.guest_since_s.or((wait == Some(Wait::Seat)).then_some(line.t));
+                peer.awaits_voters_since_s = match wait {
+                    Some(Wait::Voters | Wait::NewerState) => peer.awaits_voters_since_s.or(Some(line.t)),
+                    Some(Wait::Quorum) => None,
+                    _ => peer.awaits_voters_since_s,
+                };
                 peer.left_at_s = peer.left_at_s.or((wait == Some(Wait::State)).then_some(line.t));
             }
             Entry::Link { down_mbit, up_mbit, .. } => {
@@ -267,10 +290,11 @@ impl<'a> Swarm<'a> {
             Wait::State => self.holdings.lack_state(members),
             Wait::Backed => self.holdings.lack_backed(members),
             Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),
-            Wait::Trusted => self.strands_strangers(members),
+            Wait::Trusted => self.strands_strangers(members) || self.awaits_absent_voters(members, t),
             Wait::Unanchored => !members.iter().any(is_running) && self.holdings.lack_quorum(members),
-            // Those who are away are no reason to be late.
-            Wait::NewerState | Wait::Voters => false,
+            Wait::Voters => self.awaits_absent_voters(members, t),
+            // Those who are away with unsaved epochs are no reason to be late.
+            Wait::NewerState => false,
         }
     }
 
@@ -279,18 +303,30 @@ impl<'a> Swarm<'a> {
         match wait {
             Wait::State => Excuse::NoState,
             Wait::Trusted if self.holdings.lack_state(members) => Excuse::NoState,
+            Wait::Trusted if !self.strands_strangers(members) => Excuse::AwaitsVoters,
             Wait::Backed => Excuse::NoBackedState,
             Wait::Trusted if !self.holdings.lack_quorum(members) => Excuse::NoBackedState,
             Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Trusted => self.holdings.why_no_answer(members),
             Wait::Unanchored => self.holdings.why_no_saving(members),
+            Wait::Voters => Excuse::AwaitsVoters,
             _ => Excuse::CannotMark,
         }
+    }
+
+    /// Whether two snapshots among these peers could hide a save, and one of their restarted voters has yet to wait its time.
+    fn awaits_absent_voters(&self, members: &[&Name], t: f64) -> bool {
+        self.holdings.restarted_voters_in_doubt(members).into_iter().any(|name| {
+            // One that has gone on alone has answered, and says no more what it waits for.
+            let alone_s = self.peers[name].running_at().map(|_| self.churn_at_s);
+            let since_s = alone_s.or(self.peers[name].awaits_voters_since_s);
+            since_s.is_some_and(|since_s| t - since_s <= ABSENT_VOTERS_S + FIRST_ANSWER_S)
+        })
     }
 
     /// A voter whose disk gets room is as one that arrives.
     fn able_since_s(&self, members: &[&Name]) -> f64 {
         let room_at_s = members.iter().filter_map(|name| self.peers[name].disk_full_until_s);
-        room_at_s.filter(|at_s| at_s.is_finite()).fold(self.churn_at_s, f64::max)
+        room_at_s.filter(|at_s| at_s.is_finite()).fold(self.churn_at_s.max(self.voters_awaited_at_s), f64::max)
     }
 
     /// A swarm that goes on by itself after a wait has a minute from then to come together.
@@ -425,6 +461,11 @@ impl<'a> Swarm<'a> {
         if !lacks_quorum && self.holdings.lack_backed(&able) {
             let evidence = || format!("{} peers lack backed epochs, and so may not save this", able.len());
             return findings.excuse(Excuse::NoBackedState, t, None, epoch, evidence);
+        }
+        if self.awaits_absent_voters(members, t) {
+            self.voters_awaited_at_s = t;
+            let evidence = || format!("{} peers wait before they save this", able.len());
+            return findings.excuse(Excuse::AwaitsVoters, t, None, epoch, evidence);
         }
         let evidence = match lacks_quorum {
             true => "has no quorum to save this checkpoint, since voters have quit without handing over",

@@ -15,6 +15,8 @@ pub enum Excuse {
     NoState,
     /// Peers wait or save nothing, since the best state in reach is over 100 updates short of the backed epoch.
     NoBackedState,
+    /// Peers wait or save nothing, for five minutes at most, since two snapshots among the restarted voters could hide a save.
+    AwaitsVoters,
     /// A new peer has caught up and says that it waits for a seat, and no epoch has ended since, or one only just has.
     NextEpoch,
     /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch. Where nobody runs yet,
@@ -92,6 +94,7 @@ impl Excuse {
             Self::NoQuorum | Self::VotersAway => Proof("LIMIT 3"),
             Self::ThinLink => Proof("LIMIT 4"),
             Self::NoAddress => Proof("LIMIT 5"),
+            Self::AwaitsVoters => Proof("LIMIT 11"),
             Self::EpochForgotten => Proof("LIMIT 570"),
             Self::RolledBack | Self::GivenUpByRecovery => Proof("LIMIT 571"),
             Self::UnsavedGivenUp => Proof("LIMIT 2106"),

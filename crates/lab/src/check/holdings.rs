@@ -307,6 +307,26 @@ impl<'a> Holdings<'a> {
         reasons.min_by_key(|excuse| excuse.known_issue().is_some()).unwrap_or(Excuse::VotersCannotWrite)
     }
 
+    /// The voters among these peers that have had no quorum since their start, if two of them could have made an anchor with
+    /// those who are absent or have lost their files. An old disk goes by the voters of its own time.
+    pub fn restarted_voters_in_doubt(&self, peers: &[&Name]) -> Vec<&'a Name> {
+        let forgotten = peers.iter().filter_map(|name| self.peers[name].forgot_s.as_ref());
+        let old = forgotten.filter(|it| it.contains(&self.newest_at_s));
+        let old = old.flat_map(|it| self.history.anchors(f64::MIN..=*it.start()).iter().rev().take(2)).map(|it| it.1);
+        let recent = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
+        let in_doubt = |anchor: &'a Anchored| {
+            let present = self.present_voters(peers, anchor);
+            let remembers = |name: &Name| present.get(name) == Some(&true);
+            let restarted = present.keys().copied().filter(|name| remembers(name) && !self.peers[name].has_had_quorum);
+            let restarted = Vec::from_iter(restarted);
+            let quorums = Quorums::after(anchor, self.history, &self.keys, self.t).with_steward_if(|_| true);
+            let hide = |a: &Name, b: &Name| quorums.suffice(|name| !remembers(name) || name == a || name == b);
+            let could_hide = restarted.iter().any(|a| restarted.iter().any(|b| hide(a, b)));
+            (could_hide && present.len() < anchor.voters.len() && self.can_vote(peers, anchor)).then_some(restarted)
+        };
+        recent.chain(old).filter_map(in_doubt).flatten().collect()
+    }
+
     /// The newest anchor's voters that are not among these peers, and have left in good order or lost their keys. Beside
     /// a pinned steward those who leave keep their places, or the steward's old disk could save with others.
     pub fn unreplaced_voters(&self, peers: &[&Name]) -> Vec<&'a Name> {

@@ -9,7 +9,7 @@ use super::Intervention;
 use super::machine::Machine;
 use super::world::World;
 use crate::check::{self, CALM_S, Limit};
-use crate::record::{self, Entry};
+use crate::record::{self, Entry, Wait};
 
 /// How many epochs show that a peer has recovered.
 pub const CALM_EPOCHS: u32 = 3;
@@ -17,6 +17,8 @@ pub const CALM_EPOCHS: u32 = 3;
 const OVERTIME_S: f64 = 10.0;
 /// The organiser looks at the swarm this often. By then the checker has held every wait against its cause.
 const LOOK_EVERY_S: f64 = CALM_S + OVERTIME_S / 2.0;
+/// Voters may wait this long for those who are absent. The checker judges whether they had cause.
+const ABSENT_VOTERS_WAIT: Duration = Duration::from_secs(300);
 /// It takes so many peers to save a checkpoint.
 const PEERS_TO_SAVE: usize = 3;
 
@@ -27,7 +29,7 @@ pub struct Calm {
     pub last_strike_s: f64,
     /// All is undone. The run goes on until promise 4 has been put to the test, every peer is backed and has applied
     /// [`CALM_EPOCHS`] more epochs, and a checkpoint is saved; or else for its whole duration. A recovery begins the
-    /// calm anew, and the run is so much longer.
+    /// calm anew, and the run is so much longer. So it is by a wait for absent voters.
     pub from_s: f64,
 }
 
@@ -41,12 +43,24 @@ pub struct Progress {
     /// For each machine.
     applied: Vec<u32>,
     is_backed: Vec<bool>,
+    awaits_voters: Vec<bool>,
+    has_time_for_voters: bool,
 }
 
 impl Progress {
     pub fn new(calm: Calm, machines: usize) -> Self {
         let (applied, is_backed) = (vec![0; machines], vec![false; machines]);
-        Self { calm, look_at_s: calm.from_s + LOOK_EVERY_S, limit: None, has_saved: false, applied, is_backed }
+        let (look_at_s, awaits_voters) = (calm.from_s + LOOK_EVERY_S, vec![false; machines]);
+        Self {
+            calm,
+            look_at_s,
+            limit: None,
+            has_saved: false,
+            applied,
+            is_backed,
+            awaits_voters,
+            has_time_for_voters: false,
+        }
     }
 
     pub fn observe(&mut self, clock_s: f64, machine: usize, entry: &Entry) {
@@ -55,6 +69,9 @@ impl Progress {
         self.has_saved |= is_calm && matches!(entry, Entry::Saved { .. });
         if let Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } = *entry {
             self.is_backed[machine] = backed;
+        }
+        if let Entry::Waiting { wait } = *entry {
+            self.awaits_voters[machine] = wait == Some(Wait::Voters);
         }
     }
 
@@ -78,6 +95,11 @@ impl World<'_> {
             clock_s > progress.calm.from_s + CALM_S + OVERTIME_S && progress.has_recovered(machines)
         };
         let is_time = clock_s >= progress.look_at_s;
+        let awaits_voters =
+            || self.machines.iter().zip(&progress.awaits_voters).any(|(it, &waits)| waits && it.is_awake());
+        if is_time && awaits_voters() && !std::mem::replace(&mut progress.has_time_for_voters, true) {
+            self.director.prolong(ABSENT_VOTERS_WAIT);
+        }
         if progress.limit != Some(Limit::Forked) && (is_time || is_over(&progress, &self.machines)) {
             progress.look_at_s += LOOK_EVERY_S;
             let calls_for_help = |limit: &Limit| *limit == Limit::Forked || is_time && progress.limit.is_none();

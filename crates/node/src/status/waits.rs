@@ -72,7 +72,7 @@ pub enum Wait {
         /// How far.
         epoch: u64,
     },
-    /// Everybody in reach has just started, and some voters are away.
+    /// Voters in reach have just started, and others are away.
     Voters {
         /// How many.
         away: u32,
@@ -264,7 +264,8 @@ impl fmt::Display for Wait {
             Self::Voters { away } => write!(
                 f,
                 "waiting for the voters who are away ({away}), as they may know more of the run than the disks in reach: \
-                 start the peers that were online last. Within 40 s the run goes on without them"
+                 start the peers that were online last. The run goes on without them within 40 s, or within five \
+                 minutes if two old disks here could hide a saved checkpoint"
             ),
             Self::Download { epoch } => write!(
                 f,

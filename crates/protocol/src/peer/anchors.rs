@@ -10,7 +10,9 @@ use crate::finality::Position;
 use crate::round::Round;
 use crate::runtime::confirmations::Confirmations;
 use crate::runtime::witnesses::Witnesses;
-use crate::types::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, Confirmation, MAX_ANCHORS_SENT, Warrant};
+use crate::types::anchor::{
+    ANCHOR_DELAY, Anchor, AnchorError, AnchorId, Confirmation, Guard, MAX_ANCHORS_SENT, Warrant,
+};
 use crate::types::ids::{Contact, PeerId, PeerKey};
 use crate::types::time::{Millis, ms};
 use crate::wire::message::{AnchorMessage, News, Testimony};
@@ -29,9 +31,10 @@ impl Peer {
         if let Some(round) = self.round.as_ref().filter(is_guest).filter(|_| !self.replica.has_announced()) {
             self.anchoring.challenge.advance(&mut self.cx, &round.plan, &round.parent);
         }
-        if may_vote && works {
+        if may_vote && works && !self.withholds_confirmation() {
             self.confirm_round();
         }
+        let may_vote = may_vote && !self.awaits_absent_voters();
         let testimony = self.testimony();
         let position = self.round.as_ref().filter(|_| works).map(|round| Position {
             plan: &round.plan,
@@ -242,6 +245,7 @@ impl Peer {
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
         let (was_fresh, shortcut) = (self.cx.anchors.age(self.cx.now).is_some(), self.cx.anchors.shortcut_id());
+        let was_away = !was_fresh && self.is_voter() && self.cx.witnesses.known_guard(&self.cx) == Guard::Off;
         let signer = &*self.cx.signer;
         let accept = |it: Anchor| self.cx.anchors.accept(it.clone(), signer).map(drop).map_err(|why| (why, it));
         let outcome = anchors.into_iter().try_for_each(accept);
@@ -253,6 +257,10 @@ impl Peer {
             let told = age.filter(|_| outcome.is_ok()).map(Millis::get);
             if let Some(age) = told.into_iter().chain(was_fresh.then_some(ANCHOR_DELAY)).chain(round_age).min() {
                 self.cx.anchors.set_age(self.cx.now, age);
+            }
+            let is_next = self.cx.anchors.id() == AnchorId { number: before.number.saturating_add(1), ..before };
+            if was_away && is_next && round_age.is_some() {
+                Witnesses::on_quorum_back(&mut self.cx);
             }
             (self.asked_anchors_at, self.has_conflict) = (None, false);
             if self.cx.anchors.id().era > before.era {

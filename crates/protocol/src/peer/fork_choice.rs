@@ -1,13 +1,44 @@
 //! Which branch a peer follows. It never goes on from below the anchored floor (promise 5), and while a quorum is known to
 //! be on its branch no other draws it, however long. Only with no such quorum does the longest win.
+//!
+//! But a quorum loses nothing by a branch that has all of its updates and more. It follows that, unless its
+//! [guard](crate::runtime::witnesses) would refuse the state. Those who are on that branch give it time to.
+
+use std::time::Duration;
 
 use super::Peer;
 use crate::round::Round;
-use crate::types::anchor::Tier;
+use crate::runtime::witnesses::ASK_FOR;
+use crate::types::anchor::{ANCHOR_DELAY, FRESH_FOR, Guard, Tier};
 use crate::types::chain::Chain;
-use crate::types::ids::{Contact, RoundId};
+use crate::types::ids::{Contact, PeerId, RoundId};
+use crate::types::seal::Seal;
+use crate::types::time::Time;
 use crate::wire::message::Standing;
 use crate::wire::version::VERSION;
+
+/// A quorum that would follow has this long to. Until its last anchor is stale, others speak for its old round.
+const QUORUM_MAY_FOLLOW_FOR: Duration = FRESH_FOR.saturating_add(ANCHOR_DELAY);
+
+/// A peer's wait for a quorum that is behind it.
+#[derive(Clone, Copy)]
+pub(super) struct QuorumBehind {
+    /// The updates of the anchored head.
+    closed: u64,
+    /// When it first declined to go back to that quorum, and when it last did.
+    first_at: Time,
+    last_at: Time,
+    /// Whether the voters' guard is known to be off.
+    would_follow: bool,
+    /// Whose papers it has declined, until it has turned to that peer again.
+    informer: Option<PeerId>,
+}
+
+impl QuorumBehind {
+    fn is_over(&self, now: Time) -> bool {
+        now - self.first_at >= if self.would_follow { QUORUM_MAY_FOLLOW_FOR } else { ASK_FOR }
+    }
+}
 
 impl Peer {
     /// Whether its tip descends from the floor, and this version knows how to go on from there.
@@ -104,7 +135,8 @@ impl Peer {
             true => theirs.tip > ours,
             false => (their_tier, theirs.tip) > (our_tier, ours),
         };
-        their_tier > Tier::BelowFloor && is_credible && is_better
+        let is_longer = theirs.tip.closed > ours.closed && theirs.round.is_some_and(|round| round.lively);
+        their_tier > Tier::BelowFloor && is_credible && (is_better || is_longer && self.follows_further_work())
     }
 
     /// Whether its round must seal, if only a skip, because others have gone on along its branch by seals that it cannot
@@ -125,7 +157,53 @@ impl Peer {
         let is_fresh = self.cx.anchors.age(self.cx.now).is_some();
         let is_proven = self.is_vouched(theirs, is_alive)
             || !(is_fresh && self.replica.has_announced() && self.turnout().is_some());
-        let is_better = continues || !is_behind && is_proven && (tier, tip.rank()) > (self.tier(true), ours.rank());
+        let is_better = continues
+            || !is_behind && is_proven && (tier, tip.rank()) > (self.tier(true), ours.rank())
+            || is_alive && self.follows_further_work() && is_further_work(tip, ours);
         tier > Tier::BelowFloor && tip.hash() != ours.hash() && is_credible && is_better
     }
+
+    /// Whether it leaves a quorum's round for [further work](is_further_work), since it would take that state.
+    fn follows_further_work(&self) -> bool {
+        self.cx.anchors.age(self.cx.now).is_some() && self.cx.witnesses.known_guard(&self.cx) == Guard::Off
+    }
+
+    /// Whether it stays for now, though `theirs` is better, since the quorum there may yet follow to its own tip.
+    pub(super) fn waits_for_quorum_behind(&mut self, informer: PeerId, theirs: &Seal) -> bool {
+        let is_at_work = self.turnout().is_some_and(|turnout| turnout.lively)
+            && (self.replica.is_ready() || self.follows_further_work());
+        if !(is_at_work && self.may_go_on() && is_further_work(self.replica.tip(), theirs)) {
+            return false;
+        }
+        let (closed, now, voters) = (self.cx.anchors.newest().head.closed, self.cx.now, self.cx.anchors.voters());
+        let is_same = |it: &QuorumBehind| it.closed == closed && now - it.last_at < 2 * QUORUM_MAY_FOLLOW_FOR;
+        let wait = self.desk.quorum_behind.filter(is_same).unwrap_or_else(|| {
+            let asked = voters.list().iter().filter(|voter| !voters.are_few() && voter.peer != self.cx.me.id.key);
+            asked.for_each(|voter| self.cx.witnesses.call(now, voter.peer));
+            QuorumBehind { closed, first_at: now, last_at: now, would_follow: voters.are_few(), informer: None }
+        });
+        let waits = !wait.is_over(now);
+        self.desk.quorum_behind = Some(QuorumBehind { last_at: now, informer: waits.then_some(informer), ..wait });
+        waits
+    }
+
+    /// Takes in what the voters say of their guard, and turns to the quorum again once that wait is over.
+    pub(super) fn watch_quorum_behind(&mut self) {
+        let Some(wait) = self.desk.quorum_behind.as_mut().filter(|wait| wait.informer.is_some()) else { return };
+        wait.would_follow |= self.cx.witnesses.has_unguarded_voter(&self.cx);
+        let is_over = wait.is_over(self.cx.now);
+        if let Some(informer) = wait.informer.take_if(|_| is_over) {
+            self.hail(informer.into(), true);
+        }
+    }
+}
+
+/// Whether `longer` has all the updates of `shorter` and more. It may lack skips, unless those have amended the run.
+fn is_further_work(longer: &Seal, shorter: &Seal) -> bool {
+    let has_update = |branch| longer.lineage.includes_update(longer.rank(), branch, shorter.closed);
+    let has_updates = shorter.closed == 0 || shorter.lineage.branch_of(shorter.closed).is_some_and(has_update);
+    let has_course = shorter.halt().is_none() && shorter.course().amendments() == longer.course().amendments();
+    longer.closed > shorter.closed
+        && longer.eras.rollback == shorter.eras.rollback
+        && (longer.descends_from(shorter.rank()) || has_updates && has_course)
 }

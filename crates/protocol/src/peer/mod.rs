@@ -1,5 +1,6 @@
 //! One peer: the front door of the protocol, which holds its state machines together.
 
+mod absent_voters;
 mod amendments;
 mod anchors;
 mod backfill;
@@ -26,6 +27,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use swarmstep_tensor::Format;
 
+use self::absent_voters::AbsentVoters;
 use self::backfill::Filling;
 pub use self::finish::Finish;
 use self::finish::Finishing;
@@ -90,6 +92,7 @@ pub struct Peer {
     checkpoints: Checkpoints,
     anchoring: Anchoring,
     clearance: Clearance,
+    absent_voters: AbsentVoters,
     started_at: Time,
     hearsay: Hearsay,
     /// When it last asked for anchors, and whether it has warned of a log that conflicts with its own.
@@ -170,6 +173,7 @@ impl Peer {
             checkpoints,
             anchoring,
             clearance: Clearance::default(),
+            absent_voters: AbsentVoters::default(),
             started_at: now,
             hearsay: Hearsay::default(),
             asked_anchors_at: None,
@@ -472,6 +476,7 @@ impl Peer {
         self.ask_witnesses();
         self.ask_for_earlier();
         self.fill_log_gaps();
+        self.watch_quorum_behind();
         self.look_around();
         self.look_for_finish();
         self.look_for_unsealed_close();

@@ -23,9 +23,10 @@ use crate::wire::note::{Note, Wait};
 /// Machines that come back together do not all start in the same second. So for this long after it has first met enough
 /// others, a voter that has yet to answer leaves the absent time to bring a better state.
 /// No new round, branch or anchor begins that time again, so no chain of waits can outlast promise 4's minute.
-const START_GRACE: Duration = ms(20_000);
+pub(super) const START_GRACE: Duration = ms(20_000);
 /// A quorum that is on more old disks than it bears would fork the log, and only a voter who is away could show that. So
 /// after its start a voter waits for those as long as promise 4's minute allows, with a third of that left to go on.
+/// Where two old disks would be too many, it [waits longer](super::absent_voters).
 const VOTERS_GRACE: Duration = ms(40_000);
 /// How long a peer looks for a quorum in a run that may go on without one.
 const ALONE_AFTER: Duration = ms(60_000);
@@ -127,7 +128,9 @@ impl Peer {
             is_quorate && is_in_touch && self.is_ready() && told.is_some_and(has_all)
         });
         let is_cleared = has_quorum || had_quorum || is_named || self.is_confirmed();
+        self.time_absent_voters(is_cleared);
         let waits = self.hold_first_answer(is_cleared, waits);
+        let waits = self.name_absent_voters(waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits).or_else(|| self.awaits_download());
         let waits = if self.lacks_trusted_peer() { Some(Wait::Trusted) } else { waits };
@@ -293,7 +296,11 @@ impl Peer {
             Some(Wait::Quorum { .. }) => true,
             Some(Wait::NewerState { .. } | Wait::Voters { .. }) => self.is_in_grace() || self.awaits_voters(),
             // A round that slept through a blackout is running, and its roster may list the dead.
-            _ => self.clearance.has_joined && self.is_in_grace() && self.cx.anchors.lacks_head(self.replica.tip()),
+            _ => {
+                let (log, is_guest) = (&self.cx.anchors, self.round.as_ref().is_some_and(|it| it.seat.is_none()));
+                let may_fork = is_guest && log.age(self.cx.now).is_none() && !log.voters().bear_two_old_disks();
+                self.clearance.has_joined && self.is_in_grace() && (may_fork || log.lacks_head(self.replica.tip()))
+            }
         }
     }
 

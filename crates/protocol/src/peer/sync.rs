@@ -7,6 +7,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::Peer;
+use super::fork_choice::QuorumBehind;
 use crate::commit::decider::Decider;
 use crate::membership::lobby::HINTS;
 use crate::round::{LIVELY_FOR, Round};
@@ -50,6 +51,7 @@ pub(super) struct Desk {
     has_sat: bool,
     /// The branch that it has last stayed away from for want of witnesses, if it has entered no round since.
     pub shunned: Option<RoundId>,
+    pub quorum_behind: Option<QuorumBehind>,
     /// The highest term that it has seen.
     term: u32,
     /// Its last group's leader, if another peer was first with the news, and its own tip before that.
@@ -120,7 +122,7 @@ impl Peer {
         }
         let lively = papers.round.as_ref().is_some_and(|(_, age)| age.get() < LIVELY_FOR);
         let lively = lively && !self.has_gone_past(&papers);
-        let moved = match self.learn(papers.seals, papers.tip, lively) {
+        let moved = match self.learn(from, papers.seals, papers.tip, lively) {
             Ok(moved) => moved,
             Err(error) => return self.cx.refuse(Some(from), error),
         };
@@ -174,7 +176,7 @@ impl Peer {
     }
 
     /// Checks seals and follows them, if they end in a better tip, on which there may be a `lively` round. True if they do.
-    fn learn(&mut self, packed: Vec<PackedSeal>, tip: Hash, lively: bool) -> Result<bool, SealError> {
+    fn learn(&mut self, from: PeerId, packed: Vec<PackedSeal>, tip: Hash, lively: bool) -> Result<bool, SealError> {
         let (cx, ours) = (&self.cx, &self.replica.chain);
         // This peer may have left the branch that the sender took it to be on. It will then ask again.
         let needs = packed.first().and_then(|first| first.proposal.needs());
@@ -188,7 +190,9 @@ impl Peer {
         }
         let mut theirs = ours.clone();
         theirs.extend(seals, cx.charter.staleness)?;
-        if !self.is_better(&theirs, lively) || self.replica.has_given_up(cx.now, theirs.tip().rank(), false) {
+        let is_better = self.is_better(&theirs, lively) && !self.waits_for_quorum_behind(from, theirs.tip());
+        let cx = &self.cx;
+        if !is_better || self.replica.has_given_up(cx.now, theirs.tip().rank(), false) {
             self.replica.decline(cx, theirs.tip());
             return Ok(false);
         }

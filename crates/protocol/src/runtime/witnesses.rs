@@ -5,7 +5,8 @@
 //! the word of a quorum of them. The first honest voter to hold a state has then stepped to it, from an earlier such state.
 //!
 //! How many it needs is its [`Guard`]. That stays up only while the voters could make an anchor without the states that
-//! it shuts out, so it cannot keep them from doing so.
+//! it shuts out, so it cannot keep them from doing so. Voters that have been away together leave it off until they have
+//! anchored an update, since others may have trained on meanwhile.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,7 +31,7 @@ const IN_TOUCH_FOR: Duration = ms(5000);
 /// A guard stays up for this long after the voters last gave a reason for it.
 const GUARD_FOR: Duration = ms(10_000);
 /// A peer with no fresh anchor asks for this long at most, before it concludes that no quorum is in touch.
-const ASK_FOR: Duration = ms(2000);
+pub(crate) const ASK_FOR: Duration = ms(2000);
 /// A voter that a handover would drop is given this long to answer.
 const CALL_FOR: Duration = ms(1500);
 /// A peer asks the voters to whom its roster gives new addresses this often, so that it knows where they really are.
@@ -53,6 +54,8 @@ pub(crate) struct Witnesses {
     /// When this voter last saw a quorum in touch, and when one on its own state.
     in_touch_at: Option<Time>,
     together_at: Option<Time>,
+    /// The updates of the head at which this voter's quorum last came back.
+    came_back_at: Option<u64>,
     /// When it began to ask without a break, and when it last asked.
     asked: Option<(Time, Time)>,
     /// Whom it last asked.
@@ -81,6 +84,11 @@ impl Witnesses {
         *self = Self::default();
     }
 
+    /// Notes that the newest anchor is the first after a time with no quorum and no guard.
+    pub fn on_quorum_back(cx: &mut Context) {
+        cx.witnesses.came_back_at = Some(cx.anchors.newest().head.closed);
+    }
+
     /// What the other voters have said, and whether that was just now.
     fn testimonies<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (bool, &'a Testimony)> {
         let said = others(cx).filter_map(|voter| self.said.get(&voter.peer));
@@ -98,10 +106,15 @@ impl Witnesses {
         said.is_some_and(|(_, it)| it.held.is_some_and(|held| held.closed < cx.anchors.newest().head.closed))
     }
 
+    /// Whether another voter has just said that its guard is off.
+    pub fn has_unguarded_voter(&self, cx: &Context) -> bool {
+        self.testimonies(cx).any(|(is_recent, it)| is_recent && it.guard == Guard::Off)
+    }
+
     /// The guard that this peer has seen the reason for.
     pub fn own_guard(&self, cx: &Context) -> Guard {
         let is_recent = |at: Option<Time>| at.is_some_and(|at| cx.now - at < GUARD_FOR);
-        if cx.anchors.voters().are_few() {
+        if cx.anchors.voters().are_few() || self.came_back_at == Some(cx.anchors.newest().head.closed) {
             Guard::Off
         } else if cx.anchors.age(cx.now).is_some() || is_recent(self.together_at) {
             Guard::Two

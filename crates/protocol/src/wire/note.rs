@@ -130,8 +130,8 @@ pub enum Wait {
         /// How far.
         epoch: Epoch,
     },
-    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts until 40 s after
-    /// their start.
+    /// Voters in reach have just started, and one who is away may know more than their disks. This lasts until 40 s after
+    /// their start, or for five minutes if two snapshots among them could hide a save.
     Voters {
         /// How many are away.
         away: u32,

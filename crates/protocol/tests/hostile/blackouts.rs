@@ -18,6 +18,8 @@ const SLEEPER: usize = 3;
 const HOLDER: usize = 2;
 /// Voters wait 20 s for a holder, which needs half of that to be heard.
 const LATE: Duration = Duration::from_secs(10);
+/// A quorum in which two snapshots could hide a save waits this long for absent voters.
+pub const ABSENT_VOTERS_WAIT: Duration = Duration::from_secs(300);
 const NAP: Duration = Duration::from_secs(30);
 
 /// Everybody votes, and the run's start is the floor.
@@ -317,6 +319,9 @@ fn a_voter_beside_a_sleeper_says_that_it_waits_for_a_newer_state_until_later_vot
     swarm.run(Duration::from_secs(100) + LATE, |_| false, |_, _| {});
     let waits = [0, 1, 4].map(|index| swarm.peer(index).snapshot().assurance.waits);
     assert!(waits.iter().all(|wait| matches!(wait, Some(Wait::NewerState { .. }))), "{waits:?}");
+    // The sleeper has lost its place, so they are three voters of four.
+    assert_eq!(swarm.peer(0).anchors().voters().list().len(), 4);
+    swarm.run(ABSENT_VOTERS_WAIT - LATE, |_| false, |_, _| {});
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).snapshot().assurance.has_quorum, |_, _| {}));
 }
 
@@ -499,7 +504,9 @@ fn restarted_voters_go_on_without_a_few_backed_epochs_well_within_a_minute() {
         let (mut swarm, _, cut) = restarted_without_the_holders(seed, hands_over, 10);
         let rest = Vec::from_iter((0..8).filter(|index| !cut.contains(index)));
         let is_backed = |swarm: &Swarm| rest.iter().all(|&index| swarm.peer(index).snapshot().is_backed());
-        assert!(!swarm.run(LATE, is_backed, |_, _| {}), "seed {seed}: they have not waited");
+        // Five voters of eight first wait for the other three.
+        let least = if hands_over { LATE } else { ABSENT_VOTERS_WAIT };
+        assert!(!swarm.run(least, is_backed, |_, _| {}), "seed {seed}: they have not waited");
         assert!(swarm.run(Duration::from_secs(50) - LATE, is_backed, |_, _| {}), "seed {seed}: they still wait");
     }
 }

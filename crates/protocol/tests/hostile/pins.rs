@@ -6,6 +6,7 @@ use std::time::Duration;
 use swarmstep_protocol::{Change, Stewardship, Voters};
 
 use crate::RECOVERY;
+use crate::blackouts::ABSENT_VOTERS_WAIT;
 use crate::known_issues::wait;
 use crate::reads::read;
 use crate::stewards::{STEWARD, stewarded};
@@ -91,6 +92,7 @@ fn a_pinned_steward_that_has_restarted_needs_two_of_the_others_and_no_claim() {
         let awaited = BTreeSet::from_iter(swarm.peer(NEWCOMER).awaited());
         assert_eq!(awaited, [1, 2].map(|index| id(index).key).into(), "it says for whom it waits");
         strand(&mut swarm, &[STEWARD, 1, 3, NEWCOMER]);
+        assert!(!get_backed(&mut swarm, &[NEWCOMER], ABSENT_VOTERS_WAIT - STALE), "they give the fourth its time");
         assert!(save(&mut swarm, &[STEWARD, 1, 3, NEWCOMER]) && !swarm.peer(STEWARD).awaits_claim());
     }
 }

@@ -6,6 +6,7 @@ use swarmstep_protocol::{Charter, Message, Peer, Seal, Work};
 use swarmstep_tensor::Hash;
 
 use crate::RECOVERY;
+use crate::blackouts::ABSENT_VOTERS_WAIT;
 use crate::swarm::{Letter, Mishap, Steady, Swarm, charter};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -293,7 +294,9 @@ fn a_holder_that_was_away_for_more_branches_than_an_anchor_names_deletes_its_old
     while swarm.peer(0).anchors().newest().has_passed(old).is_some() {
         let goal = swarm.peer(0).snapshot().tip.closed + 2;
         (0..3).for_each(|index| swarm.reboot(index));
-        assert!(goal < 2000 && swarm.run(RECOVERY, |swarm| saved(swarm.peer(0)) > goal, |_, _| {}));
+        assert!(
+            goal < 2000 && swarm.run(ABSENT_VOTERS_WAIT + RECOVERY, |swarm| saved(swarm.peer(0)) > goal, |_, _| {})
+        );
     }
     swarm.tamper = Box::new(Some);
     swarm.freeze(3, Duration::ZERO);

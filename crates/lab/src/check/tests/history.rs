@@ -192,6 +192,21 @@ fn nobody_may_wait_out_the_minute_for_a_voter_or_a_holder_that_is_away_has_lost_
 }
 
 #[test]
+fn three_restarted_voters_of_four_may_wait_five_minutes_for_the_fourth_and_four_may_not() {
+    for (back, end_s, is_allowed) in [(3, 350.0, true), (3, 370.0, false), (4, 115.0, false)] {
+        let mut script = blackout(&FIVE[..back]);
+        add_anchor(&mut script, 50.7, signed_by(FIVE, anchor(4, "a6", "a2", &FIVE[..4])));
+        add_anchor(&mut script, 50.8, anchor(5, "a6", "a2", &FIVE[..4]));
+        script.all(54.0, &FIVE[..back], Entry::Waiting { wait: Some(Wait::Voters) });
+        end(&mut script, end_s);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "without cause"),
+        }
+    }
+}
+
+#[test]
 fn a_disk_that_hangs_keeps_its_states_out_of_reach_and_a_full_one_does_not() {
     for (wait, deed) in [(Wait::State, Deed::Stall), (Wait::State, Deed::Quota)] {
         let mut script = blackout(FIVE);

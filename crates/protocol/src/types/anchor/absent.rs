@@ -1,6 +1,6 @@
 //! Who may have the epochs that a branch lacks, and how many of those the voters may do without.
 
-use super::{AnchorBody, AnchorLog, Tier};
+use super::{AnchorBody, AnchorLog, Tier, Voter, Warrant};
 use crate::types::ids::PeerKey;
 use crate::types::plan::Plan;
 use crate::types::roster::PeerInfo;
@@ -30,6 +30,27 @@ impl AnchorLog {
     pub(crate) fn keepers(&self, head: &Seal) -> impl Iterator<Item = &PeerKey> {
         let lacks_backed = self.newest().lacks_lasting(head);
         self.voters_and_holders().chain(self.former_voters().filter(move |_| lacks_backed))
+    }
+
+    /// Whether those who `know_nothing` could have made an anchor with two of those who `have_restarted`, and no others.
+    pub(crate) fn could_two_snapshots_hide_a_save(
+        &self,
+        know_nothing: impl Fn(&Voter) -> bool,
+        have_restarted: impl Fn(&Voter) -> bool,
+    ) -> bool {
+        let voters = self.voters();
+        let (mut hidden, others): (Vec<&Voter>, Vec<&Voter>) = voters.list().iter().partition(|it| know_nothing(it));
+        let is_steward = |voter: &Voter| Some(voter) == voters.pinned() || Some(voter.peer) == self.steward();
+        let mut restarted = Vec::from_iter(others.into_iter().filter(|it| have_restarted(it)));
+        restarted.sort_by_key(|voter| !is_steward(voter));
+        hidden.extend(restarted.into_iter().take(2));
+        let has_steward = hidden.iter().any(|voter| Some(voter.peer) == self.steward());
+        voters.are_quorum(|voter| hidden.contains(&voter)) || has_steward && hidden.len() >= voters.needed_by_steward()
+    }
+
+    /// Whether the organiser has just said who goes on, by an order or a warrant.
+    pub(crate) fn has_organisers_word(&self) -> bool {
+        self.newest().is_order() || self.warrants().iter().any(|warrant| warrant.id != Warrant::BY_STEWARD)
     }
 
     /// Whether the voters wait with no time limit before they anchor the round of `plan` on `head`.

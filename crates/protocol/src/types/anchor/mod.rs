@@ -21,7 +21,7 @@ pub use self::confirmation::Confirmation;
 pub(crate) use self::confirmation::{Knowledge, could_confirm};
 pub use self::guard::Guard;
 pub(crate) use self::log::{
-    ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_ORDERS_SHOWN, MAX_SUPERSEDED,
+    ANCHOR_DELAY, ANCHOR_EVERY, FRESH_FOR, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_ORDERS_SHOWN, MAX_SUPERSEDED,
 };
 pub use self::log::{AnchorError, AnchorLog, Warrant, WarrantError};
 pub use self::reading::{Floor, Recollection};

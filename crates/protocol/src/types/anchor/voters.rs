@@ -144,6 +144,11 @@ impl Voters {
         self.list.len() + 1 - self.quorum()
     }
 
+    /// Whether any two quorums share three voters, so that two old disks cannot fork the log.
+    pub(crate) fn bear_two_old_disks(&self) -> bool {
+        self.quorum() >= self.blocking() + 2
+    }
+
     /// Whether some distinct voters are enough in number for an anchor, given for each whether it has lost its vote file.
     ///
     /// If everybody votes, any quorum that has voted before is among them, and one of it still remembers.

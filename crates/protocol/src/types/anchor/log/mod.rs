@@ -31,7 +31,7 @@ pub(crate) const ANCHOR_EVERY: Duration = ms(8000);
 /// A leader needs no longer than this to make an anchor, and nor does the anchor to reach everybody.
 pub(crate) const ANCHOR_DELAY: Duration = ms(4000);
 /// So one that is older than this no longer shows where a quorum is.
-const FRESH_FOR: Duration = ANCHOR_EVERY.saturating_mul(3);
+pub(crate) const FRESH_FOR: Duration = ANCHOR_EVERY.saturating_mul(3);
 
 /// Why an anchor is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
