@@ -112,6 +112,10 @@ def _uncollated(batch: Any, count: int) -> Iterator[Sized]:
     batch = batch.data if isinstance(batch, UserDict) else batch
     if _has_plain_rows(batch, count):
         yield batch
-    if type(batch) in (list, tuple, dict):
-        items = batch.items() if type(batch) is dict else enumerate(batch)
-        yield Columns({f"[{key!r}]": it for key, it in items if _has_plain_rows(it, count)})
+    if isinstance(batch, list | tuple | dict):
+        items = batch.items() if isinstance(batch, dict) else enumerate(batch)
+        columns = {f"[{key!r}]": it for key, it in items if _has_plain_rows(it, count)}
+        yield Columns(columns)
+        # `Trainer` needs a name for it. One part of several may be other rows on purpose, such as negatives.
+        if len(batch) == 1:
+            yield from columns.values()

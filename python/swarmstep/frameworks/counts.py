@@ -84,4 +84,17 @@ def candidates(terms: Terms) -> list[Count]:
     others: list[Count] = [labels_but_the_first, all_labels, all_rows]
     # A divisor may be no count at all, and any will pass where rows affect each other.
     is_loose = terms.batch_size or terms.allows_anything
-    return [cross_entropys_labels, *(others + divisors if is_loose else divisors + others)]
+    counts = [cross_entropys_labels, *(others + divisors if is_loose else divisors + others)]
+    return [_first_shown(counts)] if terms.allows_anything else counts
+
+
+def _first_shown(counts: list[Count]) -> Count:
+    """With no checks to decide, it is the first that the first batch shows."""
+
+    def count(loss: torch.Tensor, batch: Any, rows: int) -> torch.Tensor | int | None:
+        while (found := counts[0](loss, batch, rows)) is None and len(counts) > 1:
+            del counts[0]
+        del counts[1:]
+        return found
+
+    return count

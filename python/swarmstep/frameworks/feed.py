@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Callable, Iterator, Mapping, Sized
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from torch.utils.data import DataLoader
@@ -11,6 +11,7 @@ from torch.utils.data import DataLoader
 from ..errors import DataSetError, LossError
 from ..training.learner import Drawn, Learner
 from ..training.objective import Guessed
+from ..training.source import Collated as Collated
 from .counts import Count, candidates
 from .joining import FrameworkOptimizer
 from .loaders import PassSize
@@ -21,13 +22,6 @@ _LOADERS_SETTINGS = (
 _FIRST_LOSS_SCALE = 65536.0
 
 
-class Collated(NamedTuple):
-    batch: Any
-    rows: int
-    is_prepared: bool = False
-    """Whether the framework has had it. The checks of the loss collate batches of their own."""
-
-
 @dataclass
 class _Collate:
     """A class, so that a worker that is spawned can be sent it."""
@@ -35,7 +29,7 @@ class _Collate:
     theirs: Callable[[list[Any]], Any]
 
     def __call__(self, rows: list[Any]) -> Collated:
-        return Collated(self.theirs(rows), len(rows))
+        return Collated(self.theirs(rows))
 
 
 Step = Callable[[Collated], tuple[Any, Any]]
@@ -114,6 +108,8 @@ class Feed:
 
     def _counted(self, count: Count) -> Callable[[object, Collated], tuple[torch.Tensor, Any] | None]:
         def loss(_model: object, collated: Collated) -> tuple[torch.Tensor, Any] | None:
+            if collated.batch is None and not collated.is_prepared:
+                return None
             mean, batch = self._step(collated)
             self._is_count_stated = isinstance(mean, tuple)
             if mean is None or self._is_count_stated:

@@ -12,7 +12,7 @@ from lightning.pytorch.strategies import DDPStrategy
 from ..errors import DataSetError, LossError
 from ..peer.member import Invitation, Settings
 from ..training.distributed import DistributedOptimizer
-from ..training.objective import is_at_first_epoch
+from ..training.objective import is_comparing
 from . import replaced
 from .feed import Collated, Feed, Look, with_its_keys
 from .joining import FrameworkOptimizer, Joiner, RunsSchedule
@@ -45,11 +45,11 @@ class Trainer(lightning.Trainer):
 
     @property
     def current_epoch(self) -> int:
-        return 0 if is_at_first_epoch.get() else super().current_epoch
+        return 0 if is_comparing() else super().current_epoch
 
     @property
     def global_step(self) -> int:
-        return 0 if is_at_first_epoch.get() else super().global_step
+        return 0 if is_comparing() else super().global_step
 
     @property
     def train_dataloader(self) -> Any:
@@ -186,7 +186,7 @@ def _training_step(trainer: Any, batch: Any, index: tuple[int, ...], logs: bool)
         vars(module)["log"] = _do_nothing
     try:
         with trainer.precision_plugin.train_step_context():
-            return module.training_step(batch, *(0 if is_at_first_epoch.get() else it for it in index))
+            return module.training_step(batch, *(0 if is_comparing() else it for it in index))
     finally:
         if not logs:
             del vars(module)["log"]

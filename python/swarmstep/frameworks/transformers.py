@@ -14,7 +14,7 @@ from transformers.trainer_pt_utils import LengthGroupedSampler
 
 from ..errors import LossError, ModelMismatchError
 from ..peer.member import Invitation, Settings
-from ..training.objective import is_at_first_epoch
+from ..training.objective import is_comparing
 from . import replaced
 from .counts import has_factor
 from .feed import Collated, Feed, Look
@@ -144,7 +144,7 @@ class Trainer(transformers.Trainer):
         inputs, ranks = self._prepare_inputs(collated.batch), self.args.world_size
         items = self._items_in(inputs)
         # A loss may take a schedule from these, and trainers compare their losses at different times.
-        clocks = {"global_step": 0, "epoch": 0} if is_at_first_epoch.get() else {}
+        clocks = {"global_step": 0, "epoch": 0} if is_comparing() else {}
         with self.compute_loss_context_manager(), _replacing(self.state, **clocks):
             loss = self.compute_loss(model, inputs, num_items_in_batch=items)
         if not isinstance(loss, torch.Tensor):

@@ -44,6 +44,7 @@ class Checksums:
         self._opaque: list[Tensor] = []
         self._joined: list[Any] = []
         self._hashed: list[Any] = []
+        self._on_host: list[Tensor] = []
         for tensor in self._tensors:
             if (words := _words(tensor.detach())) is None:
                 self._opaque.append(tensor)
@@ -53,11 +54,14 @@ class Checksums:
                 copied, added = self._groups.setdefault((words.device, words.dtype), ([], []))
                 copied += [words[whole:]] if whole < len(words) else []
                 added += [words[:whole].view(-1, COLUMNS)] if whole else []
-            elif len(words) > COPIED_WORDS:
+                continue
+            self._on_host.append(words)
+            if len(words) > COPIED_WORDS:
                 self._hashed.append(np.from_dlpack(words).view(np.uint8))
             else:
                 # Joining bytes takes a tenth of the time of joining tensors.
                 self._joined.append(np.from_dlpack(words).data)
+        self._addresses = list(map(Tensor.data_ptr, self._on_host))
 
     def differ(self, card: torch.device | None = None) -> Tensor | bool:
         """The answer is left on the `card`, so that the host does not wait for it."""
@@ -74,6 +78,9 @@ class Checksums:
         return torch.stack(flags).any() if flags else False
 
     def _current_on_host(self) -> tuple[bytes, int]:
+        # Sending a tensor to another process moves its storage, and frees the memory that the NumPy views have.
+        if list(map(Tensor.data_ptr, self._on_host)) != self._addresses:
+            self.note_move()
         return b"".join(self._joined), _core.checksum(self._hashed) if self._hashed else 0
 
     def _current(self) -> list[Tensor]:

@@ -76,13 +76,16 @@ class OwnWeights:
         if self.may_stay:
             self._write()
 
-    def put_in(self) -> None:
-        """Before a batch. An edit is left in the model, and is found after the batch."""
+    def put_in(self) -> bool:
+        """Before a batch. False if the model has an edit, which is left there to be found after the batch."""
         if not self.moves or (self.may_stay and self.are_in_model and self._is_written):
-            return
+            return True
         with self.lock, arithmetic():
-            if not self._is_closed and not self._local.has_trained_edits():
+            if not self._is_closed:
+                if self._local.has_trained_edits():
+                    return False
                 self._write()
+        return True
 
     def take_out(self) -> None:
         """Gives the model the swarm's state again. If that is interrupted, it may be called again."""

@@ -92,6 +92,8 @@ class Member:
     _weight_per_sample: float | None = None
     """The mean in the last epoch in which another peer's weights were not its samples."""
     _has_estimated = False
+    _may_find_old_turn = False
+    """After an interrupted wait, or the run's end, nobody was there to take the node's next turn."""
     _unanchored_since: float | None = None
     """Since when each read of `backed` has come before its epoch's anchor."""
 
@@ -151,6 +153,10 @@ class Member:
 
     def _await_turn(self, meanwhile: Callable[[], None] | None = None) -> tuple[_core.Turn, float | None]:
         turn = self._node.wait(meanwhile)
+        is_old, self._may_find_old_turn = self._may_find_old_turn and not turn.is_last, False
+        if is_old:
+            # That answers it with nothing.
+            turn = self._node.wait(meanwhile)
         return turn, self._node.weight_per_sample(turn)
 
     def _take_planes(self, turn: _core.Turn) -> tuple[_core.Plane, _core.Plane]:
@@ -174,6 +180,7 @@ class Member:
         turn, self._turn = self._turn, None
         # With no turn, the last wait was interrupted, and this gradient was computed without a tag.
         if turn is None:
+            self._may_find_old_turn = True
             if samples:
                 self._node.count_dropped("interrupted")
             return None

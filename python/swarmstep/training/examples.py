@@ -44,7 +44,12 @@ def _odd_among(source: Source, numbers: Sequence[int], most_s: float) -> list[in
     extremes: dict[tuple[int, int], tuple[int, int]] = {}
     deadline = time.monotonic() + most_s
     for number in numbers:
-        batch = source.collate(2 * source.fetch([number]))
+        pair = 2 * source.fetch([number])
+        try:
+            batch = source.collate(pair)
+        except Exception:
+            # It may leave this row out, and have none left. Any other fault shows in the experiments.
+            batch = None
         for place, measure in enumerate([*sizes(batch), *_paddings(batch)]):
             for sign in (1, -1):
                 # Of equals the first stays, so a measure that never varies names only the first row.

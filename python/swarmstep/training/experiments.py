@@ -137,7 +137,9 @@ class Experiments:
         """The longest rows, which are in every batch so that all are padded alike, and four halves."""
         rows = [*odd, *self.examples.pick(2 * size + 8)]
         with self.probe.seeded(new_seed()):
-            measures = [sizes(self.probe.collate([it, it])) for it in rows]
+            measures = [self._sizes_of(it) for it in rows]
+        shortest = min(filter(None, measures), default=[])
+        measures = [it or shortest for it in measures]
         longest = {int(np.argmax(it)) for it in zip(*measures, strict=False) if len(set(it)) > 1}
         # A fixed size leaves no more room, and nothing is swapped then.
         common = sorted(longest)[: size if self.terms.batch_size else 4]
@@ -150,6 +152,12 @@ class Experiments:
             least = min(c, key=measures.__getitem__)
             c[c.index(least)] = next((at for at in rest[cuts[-1] :] if measures[at] != measures[least]), least)
         return [rows[at] for at in common], [[rows[at] for at in it] for it in (a, b, c, d)]
+
+    def _sizes_of(self, row: object) -> list[int]:
+        """Empty if `collate` leaves it out."""
+        with suppress(Void):
+            return sizes(self.probe.collate([row, row]))
+        return []
 
     def _repeat_and_scale(self, rows: Rows, seed: int) -> tuple[Reading, Reading, float]:
         """Gives both readings, and the share by which rounding has moved the gradient."""

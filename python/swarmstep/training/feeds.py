@@ -15,7 +15,7 @@ from ..peer.records import Batch
 from .examples import Examples
 from .loader import Loader
 from .loader import Loading as Loading
-from .source import Collate, Source, copied
+from .source import Collate, Collated, Source, copied
 
 if TYPE_CHECKING:
     from .optimizer import Optimizer
@@ -86,7 +86,7 @@ class DataSet:
                         return
                     batch, (ids, _) = current.take(waiting[0][1]), waiting.popleft()
                     if self._watch is not None:
-                        self._watch.look(batch, np.array(ids.rows))
+                        self._watch.look(batch.batch if isinstance(batch, Collated) else batch, np.array(ids.rows))
                     yield Drawn(ids, batch)
                     if waiting is not self.waiting:
                         raise DataSetError("a later pass over the rows has replaced this one")

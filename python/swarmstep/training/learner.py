@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from .optimizer import Optimizer
 
 FIRST_TRIALS = 3
+BATCHES_TO_FIT_SCALE = 3
 SCANNED_ROWS, SCAN_S = 512, 2.0
 LENIENCY = 4.0
 """For a loss that has passed a stricter check: the organiser's, or the one at the start."""
@@ -141,7 +142,8 @@ class Learner:
                 self._refuse_other_size()
                 if self._experiments:
                     self._check_again()
-                optimizer._put_in_own_weights()
+                if not optimizer._put_in_own_weights() and self._experiments and self._undoes_edit():
+                    optimizer._put_in_own_weights()
                 mean = objective.backward(drawn.batch if self._has_the_runs_size(drawn) else None)
                 if mean is not None and (factor := self._agreement.count_factor(optimizer._weight_per_sample)) != 1:
                     mean = mean._replace(count=mean.count * factor)
@@ -155,6 +157,14 @@ class Learner:
     def skip(self) -> None:
         """Takes a turn with no batch, and so loads the newest state."""
         self._optimizer.restore()
+
+    def _undoes_edit(self) -> bool:
+        """Whether a call of the loss takes an edit back, as RWKV doubles weights that an evaluation halved."""
+        with self._feed.ready_for_checks(), self._bare_probe() as probe:
+            probe.find_moved(self._feed.examples.pick(self.batch_size))
+        if is_edited := self._optimizer._is_edited():
+            self._optimizer._local.forget_buffers()
+        return not is_edited
 
     def _has_the_runs_size(self, drawn: Drawn) -> bool:
         """A stream's last batch may be short."""
@@ -173,6 +183,7 @@ class Learner:
         with self._probe() as probe:
             agreement.meet_organisers(probe, examples, self.batch_size, terms)
             probe.find_moved(examples.pick(self.batch_size))
+            probe.fit_scale(examples.pick(self.batch_size) for _ in range(BATCHES_TO_FIT_SCALE))
             if agreement.organisers is not None and isinstance(self._feed, DataSet):
                 examples.odd = agreement.organisers["odd_rows"]
             else:
@@ -212,7 +223,7 @@ class Learner:
             self._optimizer._passed.next_trial_at = self._next_trial_at
 
     @contextmanager
-    def _probe(self) -> Iterator[Probe]:
+    def _bare_probe(self) -> Iterator[Probe]:
         local = self._optimizer._local
         local.check()
         try:
@@ -220,6 +231,11 @@ class Learner:
                 yield probe
         finally:
             local.restore_buffers()
+
+    @contextmanager
+    def _probe(self) -> Iterator[Probe]:
+        with self._bare_probe() as probe:
+            yield probe
         if self._optimizer._is_edited():
             raise ModelMismatchError(
                 "the loss function changes the run's parameters, as Embedding(max_norm=...) does, and only the run "

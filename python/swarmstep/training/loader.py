@@ -158,11 +158,8 @@ class _Reader:
     def __getitem__(self, request: _Request) -> tuple[int, Any] | None:
         if request is None:
             return None
-        (number, work), data = request, self.source.data
-        if isinstance(work, _Call):
-            return number, self._call(work)
-        several = getattr(data, "__getitems__", None)
-        return number, self.source.users_collate(several(work) if several else [data[at] for at in work])
+        number, work = request
+        return number, self._call(work) if isinstance(work, _Call) else self.source.batch_of(work)
 
     def _call(self, call: _Call) -> tuple[object, bytes]:
         own = _generators()

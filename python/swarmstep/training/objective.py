@@ -2,6 +2,7 @@
 
 import inspect
 import math
+import re
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
@@ -18,18 +19,25 @@ Loss = Callable[..., tuple[Tensor, SupportsFloat] | None]
 BATCHES_BEFORE_GROWTH = 2000
 """After so many with no overflow a halved loss scale is doubled again, as by PyTorch's `GradScaler`."""
 
+_NO_EPOCH = re.compile("keyword argument.*'epoch'")
+
 experimenting = ContextVar("experimenting", default=False)
-is_at_first_epoch = ContextVar("is_at_first_epoch", default=False)
+told_epoch = ContextVar[int | None]("told_epoch", default=None)
 
 
 @contextmanager
-def at_first_epoch() -> Iterator[None]:
-    """Trainers compare their losses at different times, so a loss with a schedule is told that the epoch is 0."""
-    token = is_at_first_epoch.set(True)
+def at_epoch(epoch: int) -> Iterator[None]:
+    """Trainers compare their losses at different times, so a loss with a schedule is told a made-up epoch."""
+    token = told_epoch.set(epoch)
     try:
         yield
     finally:
-        is_at_first_epoch.reset(token)
+        told_epoch.reset(token)
+
+
+def is_comparing() -> bool:
+    """Whether the loss is being compared with the run's. A framework's own counters then show 0."""
+    return told_epoch.get() is not None
 
 
 def is_experimenting() -> bool:
@@ -65,7 +73,7 @@ class Objective:
             raise ValueError(f"loss_scale must be at least 1, as 65536 is for float16, and cannot be {loss_scale}")
         self.model, self._loss, self._takes_epoch = model, loss, _takes_epoch(loss)
         self.parameters = dict(model.named_parameters())
-        self._held_in_eval = held_in_eval(model)
+        self._models, self._held_in_eval = _models_in(model), held_in_eval(model)
         self.epoch = 0
         self.scale = self._largest_scale = float(loss_scale)
         """What the gradients that `backward` leaves have been multiplied by."""
@@ -84,16 +92,24 @@ class Objective:
         return None if result is None else _checked(result)
 
     def _call(self, batch: Any) -> object:
-        if not self.model.training:
+        for model in (it for it in self._models if not it.training):
             # As `from_pretrained` or an evaluation has left it.
-            self.model.train()
+            model.train()
             for it in self._held_in_eval:
                 it.training = False
         # An evaluation inside the same autocast region would have left casts that no gradient flows through.
         torch.clear_autocast_cache()
         with torch.enable_grad():
-            epoch = 0 if is_at_first_epoch.get() else self.epoch
-            return self._loss(self.model, batch, **{"epoch": epoch} if self._takes_epoch else {})
+            if self._takes_epoch is not False:
+                try:
+                    return self._loss(
+                        self.model, batch, epoch=self.epoch if (told := told_epoch.get()) is None else told
+                    )
+                except TypeError as error:
+                    if self._takes_epoch or not _NO_EPOCH.search(str(error)):
+                        raise
+                    self._takes_epoch = False
+            return self._loss(self.model, batch)
 
     def backward(self, batch: Any, factor: float = 1.0) -> Mean | None:
         """As `forward`, and leaves in the model the gradient of the mean, times `scale` and `factor`."""
@@ -125,15 +141,39 @@ class Objective:
 
 
 def held_in_eval(model: nn.Module) -> list[nn.Module]:
-    """The layers that are out of training mode on purpose, as the whole model is not."""
-    return [it for it in model.modules() if model.training and not it.training]
+    """The layers that are out of training mode on purpose, as the model that has them is not."""
+    left = {layer for it in _models_in(model) if not it.training for layer in it.modules()}
+    return [it for it in model.modules() if not it.training and it not in left]
 
 
-def _takes_epoch(loss: Loss) -> bool:
+def _models_in(model: nn.Module) -> list[nn.Module]:
+    """Itself, and the models that it wraps: pretrained ones that are trained, and any with all that is trained.
+
+    A new wrapper is in training mode, whatever it holds.
+    """
+
+    def count_trained(module: nn.Module) -> int:
+        return sum(it.requires_grad for it in module.parameters())
+
+    def is_model(part: nn.Module) -> bool:
+        trained = count_trained(part) if part._modules else 0
+        return trained > 0 and (trained == in_all or hasattr(type(part), "from_pretrained"))
+
+    in_all = count_trained(model)
+    return [it for it in model.modules() if it is model or is_model(it)]
+
+
+def _takes_epoch(loss: Loss) -> bool | None:
+    """`None` for a wrapper that passes on whatever it is given. Only a call shows whether its function takes that."""
+    if isinstance(loss, nn.Module):
+        loss = getattr(loss, "_orig_mod", loss).forward
     try:
-        return "epoch" in inspect.signature(loss).parameters
+        parameters = inspect.signature(loss).parameters
     except ValueError:
         return False
+    kinds = {it.kind for it in parameters.values()}
+    is_wrapper = {inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD} <= kinds
+    return "epoch" in parameters or (None if is_wrapper else False)
 
 
 def _checked(result: object) -> Mean:

@@ -22,7 +22,7 @@ from .experiments import Terms
 from .feeds import Drawn, Loading, ReadAhead
 from .learner import Learner, Passed
 from .local_steps import LocalSteps
-from .objective import Loss, Mean, checked_count, is_at_first_epoch
+from .objective import Loss, Mean, checked_count, told_epoch
 from .pace import fitted
 from .setup import MOST_COUNT_RATIO
 from .source import Collate
@@ -94,7 +94,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         `mask.sum()`. It returns `None` to leave the batch out. If it has a parameter `epoch`, it is given that too.
         It is also called for checks, here and now and then, which raise `LossError` unless batches' gradients add up to
         one large batch's. So it must keep no state, and should log nothing. The count and the loss may stay on a card.
-        A model that is wholly in `eval()` mode is put in training mode first. Single layers are left in theirs.
+        A model in `eval()` mode is put in training mode first, also inside a wrapper. Single layers and frozen parts
+        are left in theirs.
 
         `data` is a data set with a length, the same on every peer, of which the swarm gives this peer rows that no
         other is using. They are compared with the run's. For a `Dataset` of your own, `rows` is the plain data that it
@@ -119,8 +120,8 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     @property
     def epoch(self) -> int:
-        """The epoch whose parameters the model has. A loss that is being compared with the run's finds 0."""
-        return 0 if is_at_first_epoch.get() else super().epoch
+        """The epoch whose parameters the model has. A loss that is being compared with the run's finds another."""
+        return super().epoch if (told := told_epoch.get()) is None else told
 
     @property
     def local_steps_taken(self) -> int:
@@ -133,9 +134,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         message = "a held-out loss is not reported, as the model has this peer's own weights: report between batches"
         warnings.warn(message, stacklevel=2)
 
-    def _put_in_own_weights(self) -> None:
-        if self._own is not None:
-            self._own.put_in()
+    def _put_in_own_weights(self) -> bool:
+        """False if the model has an edit in their place."""
+        return self._own is None or self._own.put_in()
 
     def _take_out_own_weights(self) -> None:
         if self._own is not None and not self._own.may_stay:
@@ -291,8 +292,11 @@ class Optimizer(Member, torch.optim.Optimizer):
     def _begin(self) -> None:
         """As `restore`, but a buffer that the loop has set is handed in later, and an edit is told of."""
         self._local.check()
-        if self._is_edited() and not self._local.is_cast():
-            _tell_of_edit()
+        if self._is_edited():
+            # Buffers that came with other parameters, as from a checkpoint, are restored with them.
+            self._local.forget_buffers()
+            if not self._local.is_cast():
+                _tell_of_edit()
         self.restore()
 
     def _finish(self, drawn: Drawn, mean: Mean | None, scale: float) -> bool:

@@ -21,7 +21,13 @@ from .objective import Mean, Objective, checked_count, experimenting
 from .source import Source
 
 Gradient = dict[str, Tensor]
-"""By the parameters' names. To save memory, each matrix is folded into one row with fixed signs."""
+"""By the parameters' names. To save memory, each matrix's rows are added up with fixed signs."""
+
+FEWEST_COLUMNS, MOST_NARROW_SUMS = 16, 1 << 16
+"""A narrower matrix is folded into several rows, since so few sums may cancel down to their rounding."""
+OTHER_ROWS = 16
+SCALE_STEP = 16.0
+"""After an overflow a batch is tried with a loss scale that is so many times smaller."""
 
 _RESTING_LAYERS = re.compile("drop|stochasticdepth|attention|attn|batchnorm", re.IGNORECASE)
 _DROPOUTS = re.compile(r"(feature_)?(alpha_)?dropout(\dd)?")
@@ -60,13 +66,15 @@ class Probe:
 
     def __init__(self, objective: Objective, source: Source, moving: Iterable[Slot], size: float = math.inf) -> None:
         self.objective, self.source = objective, source
-        self.collate: Callable[[Sequence[Any]], Any] = source.collate
+        self.collate: Callable[[Sequence[Any]], Any] = self._collate
         self.size = size
         """The rows in the trainer's own batches."""
         self._kept = [(slot, slot.tensor, slot.tensor.detach().clone()) for slot in moving]
         self._cards = {it.device for it in objective.parameters.values() if not it.is_cpu}
         self.rounding = 0.0
         """The relative precision of the type that the loss comes in."""
+        self._scale = objective.scale
+        """The last batch's loss scale. The trainer's own is left alone, as the checks seek odd rows out."""
 
     def __enter__(self) -> "Probe":
         self._token = experimenting.set(True)
@@ -81,30 +89,57 @@ class Probe:
         probe.collate = collate or probe.collate
         return probe
 
+    def _collate(self, rows: Sequence[Any]) -> Any:
+        """A function that leaves out unreadable rows may fail if it has no others, as it never does in training."""
+        try:
+            return self.source.collate(rows)
+        except Exception as error:
+            try:
+                self.source.collate([*rows, *self.source.fetch(chance.choices(range(len(self.source)), k=OTHER_ROWS))])
+            except Exception:
+                raise error from None
+            raise Void from None
+
     def value(self, rows: Sequence[Any], seed: int) -> Reading:
         """With no gradient."""
         with self.batch(seed, len(rows)):
             return self.read(self.objective.forward(self.collate(rows)))
 
-    def gradient(self, rows: Sequence[Any], seed: int, factor: float = 1.0) -> Reading:
-        """The backward pass runs on `factor` times the loss, and its result is divided by that."""
+    def gradient(self, rows: Sequence[Any], seed: int, factor: float = 1.0, step: float = SCALE_STEP) -> Reading:
+        """The backward pass runs on `factor` times the loss, and its result is divided by that.
+
+        With a factor it keeps to the loss scale of the last call that had none, which must have had the same rows.
+        """
         objective = self.objective
+        self._scale = objective.scale if factor == 1 else self._scale
         while True:
             with self.batch(seed, len(rows)):
-                reading = self.read(objective.backward(self.collate(rows), factor))
+                reading = self.read(objective.backward(self.collate(rows), factor * self._scale / objective.scale))
                 if not reading.count:
                     raise Void
-                folded, norm = _folded(objective.parameters, 1 / (factor * objective.scale))
+                folded, norm = _folded(objective.parameters, 1 / (factor * self._scale))
             if math.isfinite(norm):
                 return reading._replace(gradient={name: it * reading.count for name, it in folded.items()}, norm=norm)
-            if factor != 1 or objective.scale == 1:
+            if factor != 1 or self._scale == 1:
                 raise Void
-            objective.adapt_scale(has_overflowed=True)
+            self._scale = max(self._scale / step, 1.0)
+
+    def fit_scale(self, batches: Iterable[Sequence[Any]]) -> None:
+        """Halves the trainer's loss scale until one of these ordinary batches has a finite gradient, if any will."""
+        fitting = []
+        for rows in batches if self.objective.scale > 1 else ():
+            with suppress(Void):
+                self.gradient(rows, new_seed(), step=2.0)
+                fitting.append(self._scale)
+            if self.objective.scale in fitting:
+                break
+        self.objective.scale = max(fitting, default=self.objective.scale)
 
     def find_moved(self, rows: Sequence[Any]) -> list[Slot]:
         """The moving tensors that this batch changes."""
         with self.batch(0):
-            self.objective.backward(self.collate(rows))
+            with suppress(Void):
+                self.objective.backward(self.collate(rows))
             return [slot for slot, _, before in self._kept if not _are_equal(slot.table[slot.key], before)]
 
     def read(self, mean: Mean | None) -> Reading:
@@ -253,12 +288,21 @@ def _folded(parameters: dict[str, nn.Parameter], scale: float) -> tuple[Gradient
         if it.grad is not None and it.requires_grad and it.numel():
             whole = it.grad.detach().to_dense().float()
             with torch.autocast(whole.device.type, enabled=False):
-                row = signs(len(whole)).to(whole) @ whole.flatten(1) if whole.dim() > 1 else whole.reshape(-1)
+                row = _fold(whole.flatten(1)) if whole.dim() > 1 else whole.reshape(-1)
                 # One long sum in float32 would be off by percents.
                 norms = torch.linalg.vector_norm(whole.flatten(1), dim=1) if whole.dim() > 1 else row
             folded[name] = row.cpu().double() * scale
             square += float(norms.cpu().double().square().sum())
     return folded, square**0.5 * scale
+
+
+def _fold(matrix: Tensor) -> Tensor:
+    """Flat. If it has several rows, their sum is the one row that a wide matrix would give."""
+    (rows, columns), row_signs = matrix.shape, signs(len(matrix)).to(matrix)
+    if columns >= FEWEST_COLUMNS:
+        return row_signs @ matrix
+    kept = min(rows, MOST_NARROW_SUMS // columns)
+    return nn.functional.pad(row_signs[:, None] * matrix, (0, 0, 0, -rows % kept)).reshape(-1, kept * columns).sum(0)
 
 
 def _is_out_of_memory(error: Exception) -> bool:

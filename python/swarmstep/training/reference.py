@@ -8,7 +8,7 @@ import hashlib
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
-from typing import Any, TypedDict
+from typing import Any, TypedDict, cast
 
 import numpy as np
 import torch
@@ -23,7 +23,7 @@ from . import same_noise, setup
 from .examples import Examples, sum_of
 from .experiments import SMALL_BATCH, Experiments, distance
 from .experiments import Terms as Terms
-from .objective import Loss, Objective, at_first_epoch, held_in_eval
+from .objective import Loss, Objective, at_epoch, held_in_eval
 from .probe import Probe, TooLarge, Void, at_rest, chance, in_mode, new_seed, signs
 from .source import Collate, Source
 
@@ -32,6 +32,8 @@ SCANNED_ROWS, SCAN_S = 1 << 16, 20.0
 BATCHES = 6
 ORGANISERS_SEEDS, VOLUNTEERS_SEEDS, SEEDS_TO_SEE_NOISE = 48, 16, 8
 TRIES = 3
+LATER_EPOCHS, LATER_BATCHES = (10, 300, 10_000), 2
+"""A term with a schedule may be off at epoch 0."""
 SKETCH_SUMS = 32
 FEWEST_SAMPLES = 4
 MOST_CODEBOOK_VALUES = 1 << 22
@@ -51,6 +53,18 @@ _NOISE_VALUES = 65537
 Array = NDArray[np.float64]
 
 
+class _Figures(TypedDict):
+    """At one epoch."""
+
+    batches: list[list[int]]
+    figures: list[list[float]]
+    """For each batch, the means of `_FIGURES` over the seeds, and then of the gradient's sketch."""
+    variances: list[list[float]] | None
+    """Of `_FIGURES` from seed to seed, if the loss has noise."""
+    samples: list[same_noise.Sample | None]
+    """For each batch, with noise that is the same on every machine, if the loss has any."""
+
+
 class _LaterKeys(TypedDict, total=False):
     """Fingerprints of earlier releases lack these."""
 
@@ -60,9 +74,11 @@ class _LaterKeys(TypedDict, total=False):
     batches_sum: float
     """Of the first batch's values. It shows whether a volunteer's rows are rounded otherwise."""
     is_count_guessed: bool
+    later: list[tuple[int, _Figures | None]]
+    """For each of `LATER_EPOCHS` that the loss takes, its figures unless they are those of epoch 0."""
 
 
-class Reference(_LaterKeys):
+class Reference(_Figures, _LaterKeys):
     layout: str
     """A hash of the tensors' shapes. They are known by their places, which no wrapper changes."""
     weights: list[tuple[int, float, float]]
@@ -71,13 +87,6 @@ class Reference(_LaterKeys):
     constants: list[float]
     """A sketch of the other tensors."""
     odd_rows: list[int]
-    batches: list[list[int]]
-    figures: list[list[float]]
-    """For each batch, the means of `_FIGURES` over the seeds, and then of the gradient's sketch."""
-    variances: list[list[float]] | None
-    """Of `_FIGURES` from seed to seed, if the loss has noise."""
-    samples: list[same_noise.Sample | None]
-    """For each batch, with noise that is the same on every machine, if the loss has any."""
     is_rounded: bool
     dropouts: list[float]
     held_in_eval: list[str]
@@ -104,8 +113,8 @@ def describe(
         described = _describe(probe, examples, size, ORGANISERS_SEEDS, also)
     if kinds := described["held_in_eval"]:
         warnings.warn(
-            f"some {kinds[0]} layers are out of training mode, so every volunteer's must be. If that is not meant, as "
-            "after peft has wrapped a pretrained model, call model.train() first",
+            f"some {kinds[0]} layers are out of training mode, so every volunteer's must be. If that is not meant, "
+            "call model.train() first",
             stacklevel=3,
         )
     described["setup"] = own_setup
@@ -122,7 +131,7 @@ def _describe(
 ) -> Reference:
     """Makes up the tensors that may move, and `also` those."""
     model = probe.objective.model
-    with at_first_epoch():
+    with at_epoch(0):
         moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
     slots, made_up, kinds_held = _slots(model), {id(it.tensor) for it in (*moved, *also)}, _kinds_held(model)
     numbers = [chance.choices(range(len(probe.source)), k=size) for _ in range(BATCHES)]
@@ -131,18 +140,18 @@ def _describe(
     weights = [(at, *_spread_of(it.tensor)) for at, it in enumerate(slots) if id(it.tensor) in made_up or _may_move(it)]
     trained = [at for at, it in enumerate(slots) if it.tensor.requires_grad]
     with _made_up(probe, slots, weights, trained) as probe:
-        found = _measure(probe, numbers, SEEDS_TO_SEE_NOISE, count_factor)
-        numbers = [it for it, figures in zip(numbers, found, strict=True) if len(figures) > 1]
-        if not numbers:
+        first = _figures(probe, numbers, seeds, count_factor)
+        if not (numbers := first["batches"]):
             raise LossError(
                 "on made-up weights no batch has a finite loss and gradient, so volunteers' losses cannot be compared "
                 "with this one: leave `model` and `loss` out of save_fingerprint. Each is then still checked by itself"
             )
-        found = [it for it in found if len(it) > 1]
-        if has_noise := any((it[:, :3].std(0) > LEAST_NOISE * abs(it[:, :3]).mean(0)).any() for it in found):
-            more = _measure(probe, numbers, seeds - SEEDS_TO_SEE_NOISE, count_factor)
-            found = [np.array([*one, *other]) for one, other in zip(found, more, strict=True)]
-        samples = _samples(probe, numbers, count_factor) if has_noise else []
+        later = []
+        for epoch, has_changed in _changes_with_epoch(probe, numbers[0], LATER_EPOCHS).items():
+            with at_epoch(epoch):
+                later.append(
+                    (epoch, _figures(probe, numbers[:LATER_BATCHES], seeds, count_factor) if has_changed else None)
+                )
         is_rounded, batches_sum = _is_rounded(probe, numbers), _sum_of_first(probe, numbers)
     return Reference(
         layout=_layout(slots),
@@ -151,9 +160,10 @@ def _describe(
         constants=_short(_constants(slots, weights)),
         odd_rows=examples.odd,
         batches=numbers,
-        figures=[_short(it.mean(0)[: 3 if has_noise else None]) for it in found],
-        variances=[_short(it[:, :3].var(0)) for it in found] if has_noise else None,
-        samples=samples,
+        figures=first["figures"],
+        variances=first["variances"],
+        samples=first["samples"],
+        later=[(epoch, it) for epoch, it in later if it is None or it["batches"]],
         is_rounded=is_rounded,
         dropouts=setup.dropouts(model),
         held_in_eval=kinds_held,
@@ -161,6 +171,36 @@ def _describe(
         batches_sum=batches_sum,
         is_count_guessed=probe.objective.is_count_guessed,
     )
+
+
+def _figures(probe: Probe, batches: list[list[int]], seeds: int, count_factor: float) -> _Figures:
+    """Of those batches that are not void."""
+    found = _measure(probe, batches, SEEDS_TO_SEE_NOISE, count_factor)
+    batches = [it for it, figures in zip(batches, found, strict=True) if len(figures) > 1]
+    found = [it for it in found if len(it) > 1]
+    if has_noise := any((it[:, :3].std(0) > LEAST_NOISE * abs(it[:, :3]).mean(0)).any() for it in found):
+        more = _measure(probe, batches, seeds - SEEDS_TO_SEE_NOISE, count_factor)
+        found = [np.array([*one, *other]) for one, other in zip(found, more, strict=True)]
+    return _Figures(
+        batches=batches,
+        figures=[_short(it.mean(0)[: 3 if has_noise else None]) for it in found],
+        variances=[_short(it[:, :3].var(0)) for it in found] if has_noise else None,
+        samples=_samples(probe, batches, count_factor) if has_noise else [],
+    )
+
+
+def _changes_with_epoch(probe: Probe, numbers: Sequence[int], epochs: Sequence[int]) -> dict[int, bool]:
+    """For each epoch, whether a batch gives something else than at epoch 0."""
+    rows, seed, readings = probe.source.fetch(numbers), new_seed(), {}
+    for epoch in (0, *epochs):
+        # A schedule may end with the run, and fail beyond that.
+        with at_epoch(epoch), suppress(Exception):
+            readings[epoch] = probe.gradient(rows, seed)
+    first = readings.pop(0, None)
+    return {
+        epoch: first is None or it.total != first.total or distance(it.gradient, first.gradient) > LEAST_NOISE
+        for epoch, it in readings.items()
+    }
 
 
 def compare_layers(theirs: Reference, ours: setup.Setup, model: nn.Module, whose: str) -> None:
@@ -186,9 +226,7 @@ def compare(theirs: Reference, probe: Probe, terms: Terms, whose: str) -> float 
     try:
         with _made_up(probe, slots, theirs["weights"], theirs["trained"]) as made:
             factor = _count_factor(theirs, made)
-            off = _difference_in_samples(theirs, made, tolerance, factor) or _difference(
-                theirs, made, tolerance, factor
-            )
+            off = _difference(theirs, made, tolerance, factor) or _later_difference(theirs, made, tolerance, factor)
     except TooLarge:
         return _cannot_compare(whose, "a pair of rows does not fit the memory")
     if not off:
@@ -220,8 +258,9 @@ def _count_factor(theirs: Reference, probe: Probe) -> float:
 
 
 def _sum_of_first(probe: Probe, batches: Sequence[Sequence[int]]) -> float:
-    with probe.seeded(0):
+    with probe.seeded(0), suppress(Void):
         return sum_of(probe.collate(probe.source.fetch(batches[0])))
+    return 0.0
 
 
 def _samples(probe: Probe, batches: Sequence[Sequence[int]], count_factor: float) -> list[same_noise.Sample | None]:
@@ -243,7 +282,20 @@ def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: flo
     return None
 
 
+def _later_difference(theirs: Reference, probe: Probe, least_tolerance: float, count_factor: float) -> str | None:
+    later = dict(theirs.get("later", []))
+    changes = _changes_with_epoch(probe, theirs["batches"][0], list(later)) if later else {}
+    for epoch in (epoch for epoch, has_changed in changes.items() if has_changed or later[epoch]):
+        due = cast(Reference, {**theirs, **(later[epoch] or {})})
+        with at_epoch(epoch):
+            if off := _difference(due, probe, least_tolerance, count_factor):
+                return f"when it is told that the epoch is {epoch}, {off}"
+    return None
+
+
 def _difference(theirs: Reference, probe: Probe, least_tolerance: float, count_factor: float) -> str | None:
+    if off := _difference_in_samples(theirs, probe, least_tolerance, count_factor):
+        return off
     is_rounded = theirs["is_rounded"] or theirs["variances"] or _is_rounded(probe, theirs["batches"])
     if not is_rounded and "batches_sum" in theirs:
         is_rounded = not np.isclose(_sum_of_first(probe, theirs["batches"]), theirs["batches_sum"], 1e-7, 0.0)
@@ -282,9 +334,10 @@ def _measure(probe: Probe, batches: Sequence[Sequence[int]], seeds: int, count_f
             # The rows are read anew, since the data set may be where the noise is.
             reading = probe.gradient(probe.source.fetch(numbers), new_seed())
             parameters = [(name, it) for name, it in probe.objective.parameters.items() if it.requires_grad]
+            widths = {name: it[:1].numel() if it.dim() > 1 else it.numel() for name, it in parameters}
             rows = [
-                reading.gradient.get(name, torch.zeros(it[:1].numel() if it.dim() > 1 else it.numel()))
-                for name, it in parameters
+                reading.gradient[name].view(-1, width).sum(0) if name in reading.gradient else torch.zeros(width)
+                for name, width in widths.items()
             ]
             figures.append([reading.count * count_factor, reading.mean, reading.norm, *_sketch(rows) / reading.count])
     return [np.array(it) for it in found]
@@ -322,7 +375,7 @@ def _made_up(
         with_gradient = {id(slots[at].tensor) for at in trained}
         for parameter, _ in flags:
             parameter.requires_grad_(id(parameter) in with_gradient)
-        with in_mode(model.modules(), True), at_rest(model), at_first_epoch():
+        with in_mode(model.modules(), True), at_rest(model), at_epoch(0):
             yield probe.anew()
     finally:
         for parameter, flag in flags:

@@ -9,7 +9,7 @@ from torch.nn.modules.dropout import _DropoutNd
 
 from ..errors import LossError
 from .examples import Examples
-from .objective import at_first_epoch
+from .objective import at_epoch
 from .probe import Probe, Void, new_seed
 
 BATCHES = 4
@@ -33,7 +33,7 @@ def measure(probe: Probe, examples: Examples, size: int) -> Setup:
     counts_rows, objective = True, probe.objective
     for _ in range(BATCHES):
         rows = examples.pick(size)
-        with at_first_epoch(), suppress(Void), probe.batch(new_seed()):
+        with at_epoch(0), suppress(Void), probe.batch(new_seed()):
             counts.append(probe.read(mean := objective.forward(probe.collate(rows))).count)
             counts_rows &= mean is not None and not isinstance(mean.count, Tensor) and mean.count == size
     return Setup(
