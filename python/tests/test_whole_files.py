@@ -45,6 +45,14 @@ DATA_SETS = {
         **{"data/0.jsonl": A, "sample/0.jsonl": A},
     },
     "two formats": {"json/train.jsonl": A, "parquet/train-0.parquet": table(["aaa"])},
+    "no twin": {"train.txt": b"aaa", "all.txt": b"aaa~~~"},
+    "a clone further down": {
+        "set/README.md": card(of_splits(train="0.jsonl", test="1.jsonl")),
+        **{"set/0.jsonl": A, "set/1.jsonl": HELD},
+    },
+    "a card that lists nothing": {"README.md": card({}), "0.txt": b"aaa", "dataset_infos.json": b'{"default": {}}'},
+    "a catalogue": {"a.txt": b"aaa", "books.csv": "title\nBrontë's text\n".encode("cp1252")},
+    "settings": {"a.jsonl": A, "settings.json": b'{\n// A note.\n"rows": 1}'},
     "Spark": {"part-0.jsonl": A, "_temporary/0/part-0.jsonl": A},
 }
 
@@ -53,6 +61,35 @@ DATA_SETS = {
 def test_once_a_card_or_a_name_says_which_files_are_for_training_only_those_are_read(tmp_path, capsys, files):
     assert sharded(tmp_path, files) == TRAINING
     assert "Skipping" in capsys.readouterr().err
+
+
+B = lines("bbb")
+MIXTURES = {
+    "sources": {"web/train.jsonl": A, "web/test.jsonl": HELD, "papers/0.jsonl": B},
+    "topics": {"dog_training.jsonl": A, "cooking.jsonl": B},
+    "manual": {"training.md": b"aaa", "testing.md": b"~~~", "usage.md": b"bbb"},
+    "own names": {"a/README.md": card(of_splits(en="0.jsonl")), "a/0.jsonl": A, "b/train.jsonl": B},
+}
+
+
+@pytest.mark.parametrize("files", MIXTURES.values(), ids=MIXTURES)
+def test_one_sources_splits_say_nothing_of_the_others(tmp_path, files):
+    assert sharded(tmp_path, files) == Counter(b"aaa\nbbb\n")
+
+
+def test_a_preview_in_another_format_does_not_replace_the_training_file(tmp_path):
+    assert sharded(tmp_path, {"train.csv": b"text\naaa\n", "train.parquet": table(["aaa", "bbb"])})[ord("b")] == 3
+
+
+@pytest.mark.parametrize("words", [["more/0.jsonl"], ["more"], ["more/0.jsonl", "--split=train"]])
+@pytest.mark.parametrize("has_card", [False, True])
+def test_what_is_skipped_is_read_if_it_is_named_too(tmp_path, monkeypatch, words, has_card):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "more").mkdir(), (tmp_path / "more/0.jsonl").write_bytes(B), (tmp_path / "train.jsonl").write_bytes(A)
+    if has_card:
+        (tmp_path / "README.md").write_bytes(card(of_splits(train="train.jsonl")))
+    shard.main([".", *words, "--tokenizer=bytes", "--length=2", "--out=.out"])
+    assert json.loads((tmp_path / ".out/index.json").read_text())["rows"] == len("aaa\nbbb\n") // 2
 
 
 def test_a_clones_subset_is_chosen_as_on_the_hub(tmp_path):
@@ -85,7 +122,7 @@ def test_every_stream_of_a_packed_file_is_read_or_the_file_is_refused(tmp_path, 
     for number, end in enumerate([b"\1" + stream[1:], stream[:-5], stream[:2]]):
         with pytest.raises(JobError, match=r"damaged|cut short"):
             sharded(tmp_path / str(number), {f"a.jsonl.{kind}": stream + end})
-    padding = b"\0" * 100_000 * (kind == "xz")
+    padding = b"\0" * 100_000 * (kind != "zst")
     assert sharded(tmp_path, {f"a.jsonl.{kind}": (stream + padding) * 3}) == Counter(b"aaa\n" * 3)
 
 

@@ -1,11 +1,13 @@
 """Finds the files that `swarmstep shard` reads, and says what it passes over."""
 
+import functools
 import glob
+import hashlib
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from itertools import takewhile
+from itertools import chain, takewhile
 from pathlib import Path
 
 from ..errors import JobError
@@ -42,15 +44,18 @@ class Matches:
     subset: splits.Subset | None = None
 
 
+Reader = Callable[[Path], Iterator[tuple[str, bool]]]
+"""A file's text in pieces, each with whether it ends a document. It may give none of a file that is dear to get."""
+
+
 def files(
-    paths: Iterable[Path | Matches], subset: str | None, split: str | None, try_reading: Callable[[Path], object]
+    paths: Iterable[Path | Matches], subset: str | None, split: str | None, column: str, read: Reader
 ) -> list[Path]:
     """These files, and those in these folders or of these patterns that have text, each once.
 
     With no `split`, validation and test files are read only if they are named, or if there is nothing else.
-    `try_reading` gives the beginning of a file's text, if that is cheap to get.
     """
-    search = _Search(subset, try_reading)
+    search = _Search(subset, column, read)
     for path in paths:
         search.take(path)
     found = search.of_split(split)
@@ -77,9 +82,11 @@ def _some(paths: list[Path]) -> str:
 
 
 class _Search:
-    def __init__(self, subset: str | None, try_reading: Callable[[Path], object]) -> None:
+    def __init__(self, subset: str | None, column: str, read: Reader) -> None:
         self.passed_over = defaultdict[str, list[Path]](list)
-        self._try_reading, self._seen, self._named = try_reading, set[Path](), set[Path]()
+        self._column, self._read = column, read
+        # Both have paths with their links resolved.
+        self._seen, self._named = set[Path](), set[Path]()
         # Each file, with the folder that it was found from.
         self._found: dict[Path, Path] = {}
         self._subset, self._subset_of = subset, dict[Path, splits.Subset | None]()
@@ -96,67 +103,88 @@ class _Search:
                 self._take_clone(path, splits.choose(subsets, self._subset, str(path)))
             else:
                 self._take_folder(path)
-        elif self._is_new(path):
-            self._found[path] = path.parent
-            self._named.add(path)
+        else:
+            self._named.add(path.resolve())
+            if self._is_new(path):
+                self._found[path] = path.parent
 
     def of_split(self, wanted: str | None) -> list[Path]:
         # A pattern such as *, even one that the shell has expanded, brings these along.
         if any(suffix(it) in _SURELY_DATA for it in self._found):
             for about in self._about_the_data(list(self._found), None):
                 del self._found[about]
-        of_file, taken = dict[Path, str](), set[Path]()
-        for folder, inside in self._by_folder().items():
-            of_file |= splits.of_each(inside, folder, self._subset_of.get(folder))
-        there = set(of_file.values())
-        # A card's splits may all have names of their own.
-        usual = {splits.TRAIN} & there or there.difference(splits.NAMES) or there
-        for file in self._found:
-            split = of_file.get(file)
-            if wanted in (ALL_SPLITS, split or "") or (wanted is None and (split in usual or file in self._named)):
-                taken.add(file)
-            elif split in splits.NAMES:
+        of_file, usual, taken = dict[Path, str](), set[Path](), set[Path]()
+        for folder, inside in self._by_data_set().items():
+            of_file |= (own := splits.of_each(inside, folder, self._subset_of.get(folder)))
+            # A card's splits may all have names of their own.
+            names = {splits.TRAIN} & set(own.values()) or set(own.values()).difference(splits.NAMES)
+            usual.update(it for it in own if own[it] in names)
+        named = {it for it in self._found if it.resolve() in self._named}
+        if wanted is None:
+            taken = named | (usual or set(of_file))
+        elif wanted == ALL_SPLITS:
+            taken = set(self._found)
+        else:
+            taken = {it for it in self._found if of_file.get(it, splits.TRAIN * (it in named)) == wanted}
+        for file in (it for it in self._found if it not in taken):
+            if (split := of_file.get(file)) in splits.NAMES:
                 self.passed_over[f"the {split} split (which --split {split} reads)"].append(file)
             else:
                 self.passed_over["what is in none of the usual splits (which is read if you name it)"].append(file)
         if not taken:
-            named = " and ".join(sorted(there))
-            raise JobError(f"no file is of the {wanted} split, only of {named}: name the files themselves")
-        taken -= self._in_second_formats([it for it in self._found if it in taken and it not in self._named])
+            there = " and ".join(sorted(set(of_file.values())))
+            raise JobError(f"no file is of the {wanted} split, only of {there}: name the files themselves")
+        taken -= self._in_second_formats([it for it in self._found if it in taken and it not in named])
         chosen = [it for it in self._found if it in taken]
         if wanted is None and (
             held := [it for it in chosen if of_file.get(it) in splits.HELD_OUT or splits.seems_held_out(it)]
         ):
             say(f"Note: the shards have {_some(held)}, which seems to be meant for validation or testing.")
+        if wanted != ALL_SPLITS and (loose := [it for it in chosen if it not in of_file]):
+            say(f"Note: the shards have {_some(loose)}, which is in no split, and so may have the text of any.")
         return chosen
 
-    def _by_folder(self) -> dict[Path, list[Path]]:
-        inside = defaultdict[Path, list[Path]](list)
+    def _by_data_set(self) -> dict[Path, list[Path]]:
+        """A folder with a card is a data set of its own, however far down it lies."""
+        inside, has_card = defaultdict[Path, list[Path]](list), functools.cache(splits.subsets)
         for file, folder in self._found.items():
-            inside[folder].append(file)
+            between = [] if self._subset_of.get(folder) else takewhile(folder.__ne__, file.parents)
+            inside[next(filter(has_card, between), folder)].append(file)
         return inside
 
     def _in_second_formats(self, files: list[Path]) -> set[Path]:
-        """Where a data set has its training files in several formats that begin with one text, all but the first's."""
+        """Where a data set has all of its training text in each of several formats, all but the first's files."""
         formats = defaultdict[tuple[Path, str], list[Path]](list)
         for file in filter(splits.is_named_for_training, files):
             formats[self._found[file], suffix(file)].append(file)
-        kinds, seen, again = Counter(folder for folder, _ in formats), set[object](), list[Path]()
+        kinds, again = Counter(folder for folder, _ in formats), list[Path]()
+        alike = defaultdict[object, list[list[Path]]](list)
         for (folder, _), parts in formats.items():
-            if kinds[folder] > 1 and (start := self._try_reading(parts[0])):
-                again += parts * ((folder, start) in seen)
-                seen.add((folder, start))
+            if kinds[folder] > 1 and all(starts := [next(self._read(it), None) for it in parts]):
+                alike[folder, starts[0]].append(parts)
+        for suspects in (it for it in alike.values() if len(it) > 1):
+            digests = list(map(self._digest, suspects))
+            again += (it for at, parts in enumerate(suspects) if digests[at] in digests[:at] for it in parts)
         if again:
             self.passed_over["the same text in another format"] += again
         return set(again)
 
+    def _digest(self, files: list[Path]) -> bytes:
+        digest = hashlib.sha256()
+        for text, ends in chain.from_iterable(map(self._read, files)):
+            digest.update(text.encode() + b"\xff" * ends)
+        return digest.digest()
+
     def _take_clone(self, folder: Path, subset: splits.Subset) -> None:
         """As the hub does, it takes what the card lists."""
-        listed = subset.files(folder)
+        listed, seen = subset.files(folder), self._seen.copy()
         others = set(self._walk(folder)).difference(listed)
+        self._seen = seen
         if unlisted := sorted(it for it in others if suffix(it) in SUFFIXES and not _ABOUT_THE_DATA.fullmatch(it.name)):
             self.passed_over[f"what the card does not list for the subset {subset.name}"] += unlisted
-        self._take_matches(Matches(folder, [it for it in listed if suffix(it) in SUFFIXES] or listed, subset))
+        texts = [it for it in listed if suffix(it) in SUFFIXES] or listed
+        about = self._about_the_data(texts, folder)
+        self._take_matches(Matches(folder, self._readable([it for it in texts if it not in about]), subset))
 
     def _take_matches(self, matches: Matches) -> None:
         self._subset_of[matches.folder] = matches.subset
@@ -169,6 +197,9 @@ class _Search:
                 self._found[path] = matches.folder
 
     def _take_folder(self, folder: Path, root: Path | None = None) -> None:
+        if root is None:
+            # If it has been found inside another, it is now a data set of its own.
+            self._forget(folder.resolve())
         if not self._is_new(folder):
             return
         inside = list(self._walk(folder))
@@ -186,6 +217,11 @@ class _Search:
             )
         self._found |= {it: root or folder for it in data if self._is_new(it)}
 
+    def _forget(self, folder: Path) -> None:
+        if folder in self._seen:
+            self._seen = {it for it in self._seen if it in self._named or not it.is_relative_to(folder)}
+            self._found = {it: top for it, top in self._found.items() if it.resolve() in self._seen}
+
     def _about_the_data(self, texts: list[Path], folder: Path | None) -> list[Path]:
         """Among manuals, a README further down is one of the texts. Among records it is not."""
         has_records = any(suffix(it) in _SURELY_DATA for it in texts)
@@ -196,12 +232,14 @@ class _Search:
 
     def _readable(self, texts: list[Path]) -> list[Path]:
         """Leaves out the JSON and CSV files that have no text, unless they are plainly parts of the data set."""
-        problems: dict[Path, records.NoText] = {}
+        problems: dict[Path, JobError] = {}
         for file in (it for it in texts if it.suffix.lower() in _MAY_BE_NO_DATA):
             unpacking.refuse_pointer(file)
             try:
-                self._try_reading(file)
-            except records.NoText as problem:
+                next(self._read(file), None)
+            except JobError as problem:
+                if not isinstance(problem, records.NoText) and records.may_have(file, self._column):
+                    raise
                 problems[file] = problem
         if not problems:
             return texts

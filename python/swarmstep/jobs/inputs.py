@@ -26,20 +26,20 @@ class Input:
 
 
 def find(
-    words: list[str], subset: str | None, split: str | None, try_reading: Callable[[Path], object], scratch: Path
+    words: list[str], subset: str | None, split: str | None, column: str, read: corpus.Reader, scratch: Path
 ) -> list[Input]:
     data_sets = {word: hub.DataSet(word, scratch) for word in words if hub.is_address(word)}
     if subset and not data_sets and not any(splits.subsets(Path(word)) for word in words):
         raise JobError("--subset is for a data set whose card lists subsets: otherwise name the subset's folder")
     remote = {file: Input(file, *facts, it) for it in data_sets.values() for file, facts in it.files.items()}
 
-    def try_any(file: Path) -> object:
+    def read_any(file: Path) -> Iterator[tuple[str, bool]]:
         if file not in remote:
-            return try_reading(file)
-        return try_reading(_fetch(remote[file])) if remote[file].size <= _MOST_BYTES_OF_SETTINGS else None
+            return read(file)
+        return read(_fetch(remote[file])) if remote[file].size <= _MOST_BYTES_OF_SETTINGS else iter([])
 
     paths = [data_sets[word].matches(subset) if word in data_sets else Path(word) for word in words]
-    return [remote.get(file) or _local(file) for file in corpus.files(paths, subset, split, try_any)]
+    return [remote.get(file) or _local(file) for file in corpus.files(paths, subset, split, column, read_any)]
 
 
 def _local(file: Path) -> Input:

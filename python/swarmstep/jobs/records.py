@@ -4,6 +4,7 @@ import csv
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
 from pathlib import Path
@@ -95,6 +96,14 @@ def is_binary(path: Path) -> bool:
         return False
     with path.open("rb") as file:
         return path.suffix.lower() in BINARY or file.read(8).startswith((_PARQUET_MARK, _ARROW_FILE_MARK))
+
+
+def may_have(path: Path, column: str) -> bool:
+    """Whether a JSON or CSV file that cannot be read may have this column, for all that its first bytes show."""
+    with suppress(OSError), path.open("rb") as file:
+        start = (file.readline if unpacking.suffix(path) in CSV else file.read)(_READ_AHEAD_BYTES).lower()
+        return not column.isascii() or b"\0" in start or column.lower().encode() in start
+    return True
 
 
 def of_binary(path: Path, column: str) -> Values:

@@ -124,7 +124,7 @@ def _tokenize(given: argparse.Namespace, scratch: Path, log: Log) -> Part:
         bad.are_unlimited = given.skip_bad_lines
         return texts.pieces(file, given.encoding, column, bad)
 
-    files = inputs.find(given.text, given.subset, given.split, lambda it: next(read(it, BadLines()), None), scratch)
+    files = inputs.find(given.text, given.subset, given.split, column, lambda it: read(it, BadLines()), scratch)
     if count > len(files):
         raise JobError(f"a part is made of whole files, and there are only {len(files)}: make fewer parts")
     tokenizer = tokenizing.named(given.tokenizer)

@@ -4,7 +4,7 @@ import re
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from ..errors import JobError
 from . import extras, records, unpacking
@@ -26,26 +26,38 @@ _MOST_SUBSETS_NAMED = 12
 def of_each(files: list[Path], folder: Path, subset: "Subset | None" = None) -> dict[Path, str]:
     """The split of each file of the data set in `folder`, by its card or else by its name.
 
-    Once those say which files are for training, a file that shows no split is of none, and is left out here.
+    Where those say which files are for training, a file that shows no split is of none, and is left out here.
     """
     names = {file: it for file in files if (it := _mark([_words(part) for part in file.relative_to(folder).parts]))}
     plain = {file for file in files if unpacking.suffix(file) not in records.SUFFIXES}
-    trained = {pattern for split, pattern in names.values() if split == TRAIN}
-    twins = trained & {pattern for split, pattern in names.values() if split != TRAIN}
+    trained = {it.pattern for it in names.values() if it.split == TRAIN}
+    twins = trained & {it.pattern for it in names.values() if it.split != TRAIN}
     # Books and manuals have such words in their names too. So plain text needs a twin of another split.
-    shown = {file: split for file, (split, pattern) in names.items() if file not in plain or pattern in twins}
+    shown = {file: it.split for file, it in names.items() if file not in plain or it.pattern in twins}
     on_card = _on_card(folder, [subset] if subset else subsets(folder))
     shown |= {file: on_card[file] for file in files if file in on_card}
-    # Nor do two such names say anything of a whole shelf of others.
-    is_shelf = len(plain - shown.keys()) > len(shown)
-    if any(split == TRAIN and (file in on_card or file not in plain or not is_shelf) for file, split in shown.items()):
-        return shown
-    return dict.fromkeys(files, TRAIN) | shown
+    # dog_training.jsonl says nothing of the files beside it, nor does a name on a shelf of manuals.
+    telling = {file: it for file, it in names.items() if it.split == TRAIN and it.pattern in {"", *twins}}
+    is_shelf = len(plain - shown.keys() - telling.keys()) > len(shown.keys() | telling.keys())
+    telling = {it: telling[it] for it in telling if not (it in plain and (is_shelf or unpacking.suffix(it) == ".md"))}
+    shown = dict.fromkeys(telling, TRAIN) | shown
+    told = {_top(file, folder, it.depth) for file, it in telling.items()}
+    if any(on_card.get(file) == TRAIN for file in files):
+        told.add(folder)
+    return {file: TRAIN for file in files if told.isdisjoint(file.parents)} | shown
+
+
+def _top(file: Path, folder: Path, depth: int) -> Path:
+    """The folder of the data set whose split is named at this depth. One such as `data` is only a part of it."""
+    above = list(file.relative_to(folder).parts[:depth])
+    while above and above[-1].lower() in _FILLERS:
+        above.pop()
+    return folder.joinpath(*above)
 
 
 def is_named_for_training(file: Path) -> bool:
     marked = _mark([_words(file.name)])
-    return marked is not None and marked[0] == TRAIN
+    return marked is not None and marked.split == TRAIN
 
 
 def seems_held_out(file: Path) -> bool:
@@ -59,16 +71,24 @@ def _words(name: str) -> list[str]:
     return [word for word in re.findall(r"[^\W\d_]+", spaced) if word not in _FILLERS]
 
 
-def _mark(parts: list[list[str]]) -> tuple[str, str] | None:
-    """The split that a path names, and that part of the path without it.
+class _Mark(NamedTuple):
+    split: str
+    pattern: str
+    """The part of the path that names the split, without that word."""
+    depth: int
+    """How many parts come before that one."""
+
+
+def _mark(parts: list[list[str]]) -> _Mark | None:
+    """The split that a path names.
 
     A folder that is named by nothing else comes first, and then the last such word, as in `dev-docs/train-00.parquet`.
     """
-    plain = [words for words in parts[:-1] if len(words) == 1]
-    for words in [*plain, *reversed(parts)]:
-        for word in reversed(words):
+    plain = [depth for depth, words in enumerate(parts[:-1]) if len(words) == 1]
+    for depth in [*plain, *reversed(range(len(parts)))]:
+        for word in reversed(parts[depth]):
             if word in _SPLIT_OF:
-                return _SPLIT_OF[word], " ".join(it for it in words if it != word)
+                return _Mark(_SPLIT_OF[word], " ".join(it for it in parts[depth] if it != word), depth)
     return None
 
 

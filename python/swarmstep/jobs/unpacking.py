@@ -62,7 +62,7 @@ def _unpacked(file: io.BufferedReader) -> Any:
     if start.startswith(b"\x1f\x8b"):
         return gzip.GzipFile(fileobj=file)
     if re.match(rb"BZh[1-9](1AY&SY|\x17rE8P)", start):
-        return _Streams(file, bz2.BZ2Decompressor, OSError)
+        return _Streams(file, bz2.BZ2Decompressor, OSError, padding=b"\0")
     if start.startswith(b"\xfd7zXZ\0"):
         return _Streams(file, partial(lzma.LZMADecompressor, lzma.FORMAT_XZ), lzma.LZMAError, padding=b"\0")
     # The second is a frame to be skipped, with which pzstd begins.
