@@ -185,6 +185,34 @@ def test_a_published_model_stops_where_its_base_did(tmp_path, is_in_config, is_s
     assert sorted(settings.eos_token_id) == [2, 3] and settings.top_k == 3
 
 
+def test_settings_that_transformers_reads_but_would_not_write_are_left_out(tmp_path):
+    save_tokenizer(tmp_path / "base")
+    (tmp_path / "base/config.json").write_text(json.dumps(CONFIG))
+    idle = {"length_penalty": 2.0, "early_stopping": True, "output_scores": True, "temperature": 0.5}
+    (tmp_path / "base/generation_config.json").write_text(json.dumps(idle | {"repetition_penalty": 1.5}))
+    publish(tmp_path, CONFIG, None, config=f"{tmp_path}/base")
+    written = json.loads((tmp_path / "model/generation_config.json").read_text())
+    assert written["repetition_penalty"] == 1.5 and not idle.keys() & written.keys()
+
+
+def test_a_kind_of_config_that_must_have_a_start_token_is_published_without_one(tmp_path):
+    (tmp_path / "a.txt").write_text("a b c d a")
+    command("shard", tmp_path / "a.txt", "--tokenizer=bytes", "--length=5", "--out", tmp_path / "s")
+    config = SMALL | {"model_type": "cwm", "vocab_size": 256, "head_dim": 8, "bos_token_id": 1}
+    publish(tmp_path, config, read_index(tmp_path / "s"))
+    assert AutoModelForCausalLM.from_pretrained(tmp_path / "model").generation_config.bos_token_id is None
+
+
+def test_a_published_model_whose_tokenizer_has_code_is_the_base_of_another(tmp_path, monkeypatch):
+    monkeypatch.setattr("transformers.dynamic_module_utils.HF_MODULES_CACHE", str(tmp_path / "modules"))
+    save_tokenizer(tmp_path / "words")
+    config = SMALL | {"model_type": "qwen2"}
+    publish(tmp_path, config, shards_of(tmp_path, "shards", "a b c d"))
+    first = (tmp_path / "model").rename(tmp_path / "first")
+    publish(tmp_path, config, None, config=str(first))
+    assert AutoTokenizer.from_pretrained(tmp_path / "model", trust_remote_code=True)("a d")["input_ids"] == [4, 7]
+
+
 @pytest.mark.parametrize("padding", [{}, {"pad_token_id": -1}, {"pad_token_id": 4}])
 def test_a_configs_padding_token_is_trained_like_any_other_and_is_not_published_as_padding(tmp_path, padding):
     save_tokenizer(tmp_path / "words")

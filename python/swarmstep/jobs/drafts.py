@@ -19,11 +19,14 @@ def save_tokenizer(tokenizer: Any, config: PretrainedConfig, folder: Path) -> No
     """With the config, since `AutoTokenizer` goes by that too."""
     config.save_pretrained(folder)
     tokenizer.save_pretrained(folder)
+    settings = json.loads((file := folder / "tokenizer_config.json").read_bytes())
+    # That of a published model may name code that is not saved with it.
+    if settings.pop("auto_map", None):
+        file.write_text(json.dumps(settings, indent=2))
     if _is_there(tokenizer, folder):
         return
     # Beside some kinds of model, transformers puts that kind's own rules for splitting text in place of the saved
     # ones, unless the tokenizer names a class of its own. That is run only for those who ask for the folder's code.
-    settings = json.loads((file := folder / "tokenizer_config.json").read_bytes())
     file.write_text(json.dumps(settings | {"auto_map": {"AutoTokenizer": [None, f"{_MODULE}.Tokenizer"]}}, indent=2))
     code = f"import transformers\n\n\nclass Tokenizer(transformers.{type(tokenizer).__name__}):\n    pass\n"
     (folder / f"{_MODULE}.py").write_text(code)

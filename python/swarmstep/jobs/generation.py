@@ -1,6 +1,7 @@
 """How a published model writes, and at which tokens it stops: as the model that the run began with did."""
 
 import json
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +14,8 @@ from .terminal import first_line
 
 _FILE = "generation_config.json"
 _MAY_BE_MISSING: dict[str, Any] = {"_raise_exceptions_for_missing_entries": False}
-_FOR_SAMPLING = ("temperature", "top_p", "top_k", "top_h", "min_p", "typical_p", "epsilon_cutoff", "eta_cutoff")
+_SWITCHES = ("do_sample", "num_beams", "return_dict_in_generate")
+"""Other settings depend on these."""
 
 
 def read(name: str, config: dict[str, Any]) -> dict[str, Any]:
@@ -38,13 +40,23 @@ def for_publishing(config: PretrainedConfig, tokenizer: Any, settings: dict[str,
     # Not every kind of config takes a list.
     if not set(_listed(getattr(text, "eos_token_id", None)) or [-1]).issubset(stops):
         text.eos_token_id = tokenizer.eos_token_id
-    text.bos_token_id = tokenizer.bos_token_id
-    tokens = {"bos_token_id": tokenizer.bos_token_id, "eos_token_id": end, "pad_token_id": tokenizer.pad_token_id}
-    made = GenerationConfig(**_plain(settings or {}) | tokens)  # type: ignore[no-untyped-call,unused-ignore]
-    # Without this, transformers ignores settings such as `temperature`, and refuses to save them.
-    if not made.do_sample:
-        made.update(**dict.fromkeys(_FOR_SAMPLING))  # type: ignore[no-untyped-call,unused-ignore]
-    return made
+    # Nor does every kind take None, and each refuses it in its own way.
+    with suppress(Exception):
+        text.bos_token_id = tokenizer.bos_token_id
+    kept = {"bos_token_id": tokenizer.bos_token_id, "eos_token_id": end, "pad_token_id": tokenizer.pad_token_id}
+    # transformers ignores a setting such as `temperature` without `do_sample`, and refuses to save it.
+    for key, value in sorted(_plain(settings or {}).items(), key=lambda it: it[0] not in _SWITCHES):
+        with suppress(TypeError, ValueError):
+            _valid({key: value} | kept)
+            kept.setdefault(key, value)
+    return _valid(kept)
+
+
+def _valid(settings: dict[str, Any]) -> GenerationConfig:
+    made: Any = GenerationConfig()  # type: ignore[no-untyped-call,unused-ignore]
+    vars(made).update(settings)
+    made.validate(strict=True)
+    return GenerationConfig(**settings)  # type: ignore[no-untyped-call,unused-ignore]
 
 
 def _plain(settings: dict[str, Any]) -> dict[str, Any]:
