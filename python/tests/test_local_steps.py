@@ -63,6 +63,13 @@ def test_one_peer_takes_the_references_steps(office, monkeypatch, kind):
     assert_is_the_reference([record])
 
 
+@pytest.mark.parametrize("kind", ["muon", "adamw"])
+def test_an_empty_parameter_does_not_hinder_the_steps(office, kind):
+    (model := network())[1].register_parameter("shows_the_device", nn.Parameter(torch.empty(0)))
+    (record := alone(office, model, kind)).train(2)
+    assert not torch.equal(record.states[0]["3.weight"], record.states[2]["3.weight"])
+
+
 def test_an_epoch_that_ends_in_mid_step_has_all_its_batches(office, monkeypatch):
     fix_the_pace(monkeypatch)
     (record := alone(office, target_samples=TARGET + BATCH)).train(5)

@@ -117,7 +117,8 @@ class LocalModel:
         for tensor, ours in self._trained:
             if pieces := self._pieces.get(tensor.name):
                 yield from ((it.tensor, ours.device, None) for it in pieces)
-            else:
+            # An empty one has the offset of the next.
+            elif tensor.size:
                 is_flat = ours.dtype == torch.float32 and ours.layout == torch.strided and ours.is_contiguous()
                 yield tensor, ours.device, ours.detach().view(-1) if is_flat else None
 
@@ -129,7 +130,7 @@ class LocalModel:
                 for it in pieces:
                     it.of(whole).copy_(copies[it.tensor.offset].view(it.tensor.shape))
                 ours.detach().copy_(whole)
-            elif tensor.offset in copies:
+            elif tensor.size and tensor.offset in copies:
                 ours.detach().copy_(copies[tensor.offset].view(ours.shape))
         self._trained_sums.renew()
         torch.clear_autocast_cache()
