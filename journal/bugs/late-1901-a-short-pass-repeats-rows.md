@@ -17,5 +17,10 @@ Not traced. In the two records that were read, all repeats came in the pass's la
 
 `outside/bugs/open/late_1901_short_pass_repeats_rows.py` plays that case as an expected failure. It may pass, since a seed does not fix the peers' timing.
 
-Two tests in `crates/protocol/tests/hostile/passes.rs` are expected failures too, with their limits and seeds as they were. Since the last changes to the round, one has 97.99% of a second pass distinct,
-and in the other trainers fetch 1.26 times the shards, where 1.25 is the limit. Which change did that was not traced.
+Two tests in `crates/protocol/tests/hostile/passes.rs` failed at ed69aff3: one had 97.99% of a second pass distinct, and in the other trainers fetched 1.26 times the shards, where 1.25 is the limit.
+Version 3004 draws other lots, and both pass again with their first limits and seeds. **Nothing was mended,** and the first has only 98.11%, so any change to the round may tip them.
+
+No fix was built. These come from reading:
+
+- A pass opens while each member still has four or five epochs of the old one. Those that freeze then keep their rows, since their paces fall slowly. Dealing them out sooner changes the seals' leases, whose terms have no room for a version.
+- A loader that draws further ahead than its reserve jumps to a random row of another's, which costs a shard. It could go to the lease that the next seal will give it.

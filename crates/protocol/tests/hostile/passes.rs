@@ -176,8 +176,7 @@ fn play_with_ids(story: &Story, passes: u64) -> (Outcome, Vec<u64>) {
 fn assert_distinct(story: Story) {
     let Outcome { distinct, fetched, bytes_per_member } = play(&story, 1);
     assert!(distinct[0] >= 0.98, "{distinct:?} of the rows are distinct in {story:?}");
-    assert!(fetched < 1.3 && bytes_per_member < 64, "{fetched} of the shards, {bytes_per_member} bytes a member");
-    assert!(fetched < 1.25, "known issue LATE 1901: {fetched} of the shards");
+    assert!(fetched < 1.25 && bytes_per_member < 64, "{fetched} of the shards, {bytes_per_member} bytes a member");
 }
 
 #[test]
@@ -188,11 +187,9 @@ fn three_trainers_that_restart_use_nearly_every_row_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 1901")]
 fn so_do_sixteen_in_the_first_pass_and_the_next() {
     let distinct = play(&USUAL, 2).distinct;
-    assert!(distinct[0] >= 0.98 && distinct[1] >= 0.975, "{distinct:?}");
-    assert!(distinct[1] >= 0.98, "known issue LATE 1901: {distinct:?}");
+    assert!(distinct[0] >= 0.98 && distinct[1] >= 0.98, "{distinct:?}");
 }
 
 #[test]
@@ -206,7 +203,6 @@ fn so_do_a_few_trainers_among_many_members_that_compute_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 1901")]
 fn so_do_loaders_that_draw_far_ahead() {
     assert_distinct(Story { trainers: 5, batches_ahead: 16, targets: 300, ..USUAL });
 }
