@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use swarmstep_lab::record::{Entry, History, Line};
-use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::scenario::{Activity, Scenario};
 use swarmstep_lab::sim::{Options, Played, play};
 use swarmstep_protocol::MAX_DAILY_WRITES;
 
@@ -141,4 +141,26 @@ fn a_long_download_goes_on_after_a_restart_from_where_it_was_last_stored() {
         .filter(|line| line.peer.as_deref().is_some_and(|it| it.starts_with("thin")));
     let back_s = Vec::from_iter(back.map(|line| line.t - 210.0));
     assert!(back_s.len() >= 3 && back_s[2] > 30.0 && back_s[2] < 0.8 * DOWNLOAD_S, "{back_s:?}");
+}
+
+/// The two that left early have read their short journals while the others are still at theirs.
+#[test]
+fn a_peer_that_is_reading_its_journal_does_not_download_an_older_state() {
+    let text = "seed = 1
+        duration_s = 90
+        run = { target_samples = 336, padding_mb = 66, padding_width = 128, padding_optimizer = 'muon', codec = 'fitted', checkpoint_every = 100 }
+        class = [{ name = 'open', count = 5, samples_per_s = 16, latency_ms = 5 },
+                 { name = 'early', count = 2, samples_per_s = 16, latency_ms = 5, reachable = false }]
+        event = [{ at_s = 20, do = 'kill', class = 'early', share = 1.0, for_s = 56 },
+                 { at_s = 74, do = 'kill', share = 1.0, for_s = 2 }]";
+    let Played { lines, report, .. } = play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
+    let since_blackout = || lines.iter().filter(|line| line.t > 76.0);
+    let is_early = |line: &Line| line.peer.as_ref().is_some_and(|peer| peer.starts_with("early"));
+    let read_at_s = |by_early: bool| {
+        let mut read = since_blackout().filter(|line| matches!(line.entry, Entry::Journaled { .. }));
+        read.find(|line| is_early(line) == by_early).expect("each has a journal").t
+    };
+    assert!(report.passed() && read_at_s(false) > read_at_s(true) + 0.6, "{report}");
+    let serving = Entry::Doing { activity: Activity::Serving, on: true };
+    assert_eq!(since_blackout().take_while(|line| line.t <= read_at_s(false)).find(|line| line.entry == serving), None);
 }

@@ -34,7 +34,9 @@ impl Peer {
         resuming.into_iter().for_each(|end| self.replica.await_disk(cx, end));
         let is_near = |own: &&Seal| is_in_reach(reach(cx), own, self.replica.tip());
         let own = resuming.or(self.replica.position()).filter(is_near).cloned();
-        self.replica.may_replay = own.is_some() && resuming.is_some();
+        // After a blackout the first to speak are those with the shortest journals, so the disk may be ahead of the tip.
+        let is_ahead = |own: &Seal| own.descends_from(self.replica.tip().rank());
+        self.replica.may_replay = resuming.is_some_and(|resuming| own.is_some() || is_ahead(resuming));
         let own = own.or_else(|| self.replica.found_download(cx).cloned());
         let chain = &mut self.replica.chain;
         let Some(own) = own.filter(|own| own.epoch < chain.first().epoch) else { return };
