@@ -1,6 +1,6 @@
 # LATE 1762: during a cut, the larger side could take minutes for an epoch
 
-**Narrowed.** A group that nobody may sum for is left out of the forecast. But played in version 3003, the case still has an epoch that is open after 120 s. Nothing is lost, and the pace returns when the cut heals.
+**Fixed.** A peer that waits for a quorum sums for the round that it has caught up to.
 
 ## How it showed
 
@@ -19,10 +19,17 @@ The commits were not bisected: which group a peer is in follows from the last se
 
 A leader that has no candidate for owner, and may not sum itself, reports that nothing will arrive. The other groups are then asked for the whole target at once.
 
-The three epochs during the cut take 129, 72 and 92 s, where they took 143, 138 and 47, with other lots. That is still slow: six peers compute, and those in a group without an owner do not count in that epoch.
+That left the three epochs during the cut at 129, 72 and 92 s, and in version 3003 the case passed and failed by turns as other changes moved its course.
 
-## Test
+A sum tells the user nothing. So a peer that has the state of a running round, and waits only for a quorum, now takes parts and may be an owner (`Peer::catch_up_in_private`). It still neither trains nor answers.
+The record says so with `caught_up_in_private`, and the checker lets a peer sum only after that line or an answer in the same life.
 
-`the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied`, in `crates/lab/tests/known_issues.rs`.
+## Cost
 
-It must pass in version 3000, and is expected to fail in 3003. There it passed and failed by turns as other changes moved its course, which was not traced.
+One more note. No message changes, and a round with a quorum is as it was.
+
+## Tests
+
+`peers_that_wait_for_a_quorum_sum_for_those_who_train_on_and_tell_nothing`, in `crates/lab/tests/first_answers.rs`. There the only two dialable peers restart beside four that train on with no quorum. Epochs took 50 s before the fix, and the test demands 15 in 100 s.
+
+`the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied`, in `known_issues.rs` beside it, plays the storm in version 3000 and in the newest.

@@ -4,7 +4,7 @@ use swarmstep_lab::record::{Digest, Entry, History, Line, Wait};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
 
-use crate::known_issues::plays_with;
+use crate::known_issues::{self, plays_with};
 
 const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
 
@@ -277,5 +277,19 @@ fn a_round_that_its_guests_have_anchored_seats_them_however_often_its_epoch_was_
                   { at_s = 205, do = 'kill', class = 'back', for_s = 1 }";
     for played in plays(run, &classes, events, 330).take(6) {
         assert!(played.report.passed(), "{}", played.report);
+    }
+}
+
+/// Half of the voters are gone, and the only two that can be dialled restart. An epoch's samples take the others 5 s.
+#[test]
+fn peers_that_wait_for_a_quorum_sum_for_those_who_train_on_and_tell_nothing() {
+    let classes =
+        [class("open", 2, 0), class("hidden", 4, 0).replace(" }", ", reachable = false }"), class("away", 6, 0)];
+    let events = "{ at_s = 60, do = 'kill', class = 'away', share = 1.0 },
+                  { at_s = 70, do = 'kill', class = 'open', share = 1.0, for_s = 5 }";
+    for played in known_issues::plays(RUN, &classes, events, 200).take(4) {
+        let closed = played.report.closed_at_s.iter().filter(|at_s| (100.0..200.0).contains(*at_s)).count();
+        assert!(closed >= 15 && played.report.passed_but_for(&["HANG 2104"]), "{closed} epochs: {}", played.report);
+        assert_eq!(known_issues::told(&played, "open").find(|told| told.0 > 70.0), None);
     }
 }

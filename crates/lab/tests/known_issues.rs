@@ -386,16 +386,8 @@ fn no_strangers_lie_counts_as_more_than_eight_honest_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 1762")]
 fn the_larger_side_of_a_cut_keeps_its_pace_after_many_folders_were_emptied() {
-    let mut case = swarmstep_lab::fuzz::Case::parse(include_str!("cases/97000782.toml")).unwrap();
-    assert_eq!(case.play().1, None);
-    case.options.version = swarmstep_protocol::VERSION;
-    let (mut played, failure) = case.play();
-    // But for that late epoch, every promise must hold and the swarm must recover.
-    played.report.violations.retain(|it| !it.evidence.contains("is not made"));
-    assert_eq!(case.judge(&played), None);
-    assert!(failure.is_none(), "known issue LATE 1762: {failure:?}");
+    crate::pinned::replay(&[97_000_782]);
 }
 
 #[test]

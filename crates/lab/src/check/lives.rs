@@ -37,6 +37,8 @@ struct Life {
     restarts_at_s: Option<f64>,
     /// Whether this process has told an epoch.
     has_answered: bool,
+    /// Whether it has caught up without telling, which lets it sum and no more.
+    may_sum: bool,
     /// The state that this process has now.
     state: Option<Digest>,
     /// Every state that this process has had.
@@ -97,9 +99,14 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                 life.restarts_at_s = None;
                 life.reach(line, epoch, state, findings);
             }
+            Entry::CaughtUpInPrivate { seal } => {
+                // Only a process that has just started says so.
+                life.restart(initial_state);
+                life.may_sum = history.seal(seal).is_some();
+            }
             Entry::Offered(ref offered) => life.check_offered(line, offered, findings),
             // Votes are not checked: when everybody was off, the skip that brings them up to their marks needs some.
-            Entry::Doing { activity: Activity::Reducing, on: true } if life.state.is_none() => {
+            Entry::Doing { activity: Activity::Reducing, on: true } if life.state.is_none() && !life.may_sum => {
                 findings.blame(CatchingUp, line, life.mark, "reduced before it had caught up".into());
             }
             _ => {}
@@ -131,7 +138,7 @@ fn check_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line,
 impl Life {
     /// The initial state follows from the invitation, so a peer that was never further needs no catching up for it.
     fn restart(&mut self, initial_state: Option<Digest>) {
-        (self.restarts_at_s, self.has_answered) = (None, false);
+        (self.restarts_at_s, self.has_answered, self.may_sum) = (None, false, false);
         self.state = initial_state.filter(|_| self.mark == 0);
         self.held = self.state.into_iter().collect();
     }

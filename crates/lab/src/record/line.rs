@@ -117,6 +117,8 @@ pub enum Entry {
     Warranted(Box<Warranted>),
     /// The peer may give its first answer without an anchor, on the word of these voters.
     Confirmed { signers: Vec<Name> },
+    /// The peer has the state of a running round that lacks a quorum. It may sum, and tells nothing.
+    CaughtUpInPrivate { seal: Digest },
     /// The peer has met a log of anchors that conflicts with its own.
     Conflict,
     /// The peer has a vote file with this id on its disk.

@@ -96,6 +96,7 @@ impl Entry {
                 Self::of_anchor(&anchor.body, signers, voters, name_of)
             }
             Note::VoteFile(id) => Self::VoteFile { id: id.0 },
+            Note::CaughtUpInPrivate { seal } => Self::CaughtUpInPrivate { seal: seal.into() },
             Note::Confirmed { ref signers } => Self::Confirmed { signers: signers.iter().map(name_of).collect() },
             Note::Conflict(_) => Self::Conflict,
             Note::Journaled { epoch, seal } => Self::Journaled { epoch: epoch.0, seal: seal.into() },

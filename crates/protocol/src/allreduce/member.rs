@@ -39,8 +39,10 @@ pub(crate) struct Status<'a> {
     pub behind_for: Option<Duration>,
     /// Whether a straggler has just checked in too late for its round.
     pub has_missed_straggler: bool,
-    /// Whether it has caught up in this life. Until then it sums nothing for others.
+    /// Whether it has given its first answer.
     pub announced: bool,
+    /// Whether it has caught up in this life. Until then it sums nothing for others.
+    pub may_sum: bool,
     /// Whether a sum of an earlier round is overdue here. It takes on no other until that is done.
     pub owes_sum: bool,
     pub mark: Epoch,
@@ -57,7 +59,7 @@ pub(crate) struct Status<'a> {
 
 impl Status<'_> {
     pub(crate) fn may_own(&self) -> bool {
-        self.announced && !self.owes_sum
+        self.may_sum && !self.owes_sum
     }
 
     /// Whether it is fit for the next roster but lacks the newest state, or has been catching up for too long

@@ -143,12 +143,12 @@ impl Peer {
     }
 
     fn on_chunk(&mut self, from: PeerId, ticket: Ticket, label: Label, payload: Payload) {
-        let cx = &mut self.cx;
+        let (may_sum, cx) = (self.may_sum(), &mut self.cx);
         if from != cx.me.id {
             self.uplink.capacity.on_chunk(cx, payload.bytes());
         }
         let kept = match label {
-            Label::Part(_) if !self.replica.has_announced() => false,
+            Label::Part(_) if !may_sum => false,
             Label::Part(part) => {
                 if from != cx.me.id {
                     self.uplink.took_part(cx.now, &part, payload.bytes());

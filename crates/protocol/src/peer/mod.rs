@@ -95,6 +95,7 @@ pub struct Peer {
     absent_voters: AbsentVoters,
     started_at: Time,
     hearsay: Hearsay,
+    has_caught_up_in_private: bool,
     /// When it last asked for anchors, and whether it has warned of a log that conflicts with its own.
     asked_anchors_at: Option<Time>,
     has_conflict: bool,
@@ -176,6 +177,7 @@ impl Peer {
             absent_voters: AbsentVoters::default(),
             started_at: now,
             hearsay: Hearsay::default(),
+            has_caught_up_in_private: false,
             asked_anchors_at: None,
             has_conflict: false,
             refused_logs: BTreeMap::new(),
@@ -604,6 +606,7 @@ impl Peer {
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);
         let ready = ready && (can_mark || self.sits_to_vote());
+        let may_sum = self.may_sum();
         let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         let may_train = mark <= round.parent.epoch && round.may_close(&self.cx);
         let pace = self.training.pace(&self.cx, upload).filter(|_| ready && can_mark && may_train);
@@ -621,6 +624,7 @@ impl Peer {
             behind_for,
             has_missed_straggler,
             announced,
+            may_sum,
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,

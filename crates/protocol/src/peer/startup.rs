@@ -134,6 +134,7 @@ impl Peer {
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits).or_else(|| self.awaits_download());
         let waits = if self.lacks_trusted_peer() { Some(Wait::Trusted) } else { waits };
+        self.catch_up_in_private(waits);
         let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
@@ -147,6 +148,21 @@ impl Peer {
         }
         if before.waits != waits {
             self.cx.note(Note::Waiting(waits));
+        }
+    }
+
+    /// Whether it has caught up in this life, which it must before it sums.
+    pub(super) fn may_sum(&self) -> bool {
+        self.replica.has_announced() || self.has_caught_up_in_private
+    }
+
+    /// A sum tells its user nothing, so it need not wait for a quorum. Those who train on may have nobody else to dial.
+    fn catch_up_in_private(&mut self, waits: Option<Wait>) {
+        let lacks_only_quorum =
+            matches!(waits, Some(Wait::Quorum { .. })) && self.clearance.has_joined && self.is_ready();
+        if let Some(seal) = self.replica.position().filter(|_| lacks_only_quorum && !self.may_sum()) {
+            self.cx.note(Note::CaughtUpInPrivate { seal: seal.hash() });
+            self.has_caught_up_in_private = true;
         }
     }
 

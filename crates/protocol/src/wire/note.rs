@@ -257,6 +257,11 @@ pub enum Note {
         /// They meet every quorum.
         signers: Vec<PeerKey>,
     },
+    /// This peer has caught up to a running round that lacks a quorum. It tells nothing yet, but sums for the others.
+    CaughtUpInPrivate {
+        /// The seal whose state it has.
+        seal: Hash,
+    },
     /// This peer could now get back to a seal's state from its own disk.
     Journaled {
         /// The seal's epoch.

@@ -25,3 +25,18 @@ fn a_first_answer_on_an_empty_disk_is_no_lower_than_what_was_anchored() {
     script.add(51.5, "p", Entry::Offline { how: Exit::Wipe });
     assert_broken(&script, FreshAnswers, Some("p"), "below epoch 6, which a quorum had anchored");
 }
+
+#[test]
+fn catching_up_in_private_lets_a_peer_sum_in_that_life_alone() {
+    for (caught_up_s, is_allowed) in [(24.0, true), (22.0, false), (26.0, false)] {
+        let mut script = clean();
+        restart(&mut script, 20.5, "r", Exit::Kill);
+        restart(&mut script, 22.5, "r", Exit::Kill);
+        script.add(caught_up_s, "r", Entry::CaughtUpInPrivate { seal: seal("a3") });
+        script.add(25.0, "r", Entry::Doing { activity: crate::scenario::Activity::Reducing, on: true });
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("r"), "reduced before it had caught up"),
+        }
+    }
+}
