@@ -7,7 +7,7 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 export SWARMSTEP_UPNP := 0
 export SWARMSTEP_DHT := 0
 
-.PHONY: demo quick check test models outside bugs planted audit lock
+.PHONY: demo quick check test models outside bugs planted storm-counts audit lock
 .PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick test-upgrade test-open-bugs
 
 SIDE_BY_SIDE := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
@@ -113,6 +113,13 @@ bugs:
 planted:
 	@.ci/toolchain
 	crates/lab/planted/hunt
+
+# Plays the fixed storms, and writes down how many need each excuse. See docs/lab-formats.md.
+storm-counts:
+	cargo test --locked --workspace --test swarms -- --nocapture --test-threads 3 fuzz::eight_hundred fuzz::forty fuzz::nor_do_open \
+		| tee target/storms.log
+	grep '^storms ' target/storms.log | sort | grep . >target/storm-counts.txt
+	mv target/storm-counts.txt crates/lab/tests/
 
 # The dependencies' licences and advisories. Needs cargo-deny, pip-audit and the internet.
 audit:

@@ -35,6 +35,8 @@ At ed69aff3 none of seeds 91100000..91101000 failed, yet 347 were excused for wa
 **Two wrong guesses.** We first called it a bug whenever a quorum was online. But if two of four have lost their votes and the one that knows better is away, the three who are there must wait: `old_disks.rs` showed that.
 And we first measured what a fetcher lacks at each moment, so that its allowance shrank as it replayed, and a sound replay was blamed.
 
+Of seeds 0..800, 292 had `no_quorum` at ed69aff3, and 27 failed as expected. With this checker and [more kinds of fault](check-2108-faults-never-drawn.md), 175 have it, and 201 fail as expected: 85 by HANG 2103, 63 by HANG 2102, 12 by HANG 2104 and 10 by HANG 2100.
+
 ## Tests
 
 `crates/lab/tests/stalls.rs` plays those five runs and one more. `crates/lab/src/check/tests/excuses.rs` and the last three tests of `convergence.rs` beside it show where each excuse ends.

@@ -1,16 +1,20 @@
 //! The fixed fuzz seeds that every change must pass.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 
-use swarmstep_lab::fuzz::{self, Case, Feature};
+use swarmstep_lab::fuzz::{self, Case, Coverage, Failure, Feature};
 use swarmstep_lab::record::{Entry, Line};
 use swarmstep_lab::scenario::{Codec, Deed, PaddingOptimizer};
 use swarmstep_lab::sim::Intervention;
 use swarmstep_protocol::{OLDEST_VERSION, VERSION};
 
 const SEEDS: Range<u64> = 0..800;
+/// For each range of seeds, in how many storms each excuse is used and the organiser must help. `make storm-counts` writes it.
+const COUNTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/storm-counts.txt");
+/// The seeds that may fail by an open bug, and in which words. `known_issues.rs` has the case of each. 687 is LATE 1660.
+const KNOWN_FAILURES: &[(u64, &str)] = &[(687, "is at epoch")];
 
 #[test]
 fn eight_hundred_storms_break_no_promise_and_every_swarm_recovers() {
@@ -23,7 +27,7 @@ fn forty_storms_more_break_none() {
     assert_storms_pass(SEEDS.end..SEEDS.end + 40, "", Case::draw);
 }
 
-/// A seed draws these only on request, since about one in forty meets LATE 1660.
+/// Few seeds draw both by themselves.
 #[test]
 fn nor_do_open_runs_with_few_trusted_peers() {
     assert_storms_pass(0..150, " --add open,few-trusted --without several-groups,old-version", |seed| {
@@ -34,15 +38,48 @@ fn nor_do_open_runs_with_few_trusted_peers() {
     });
 }
 
-/// With these `flags` the command draws the same cases.
+/// No more storms may need an excuse or the organiser, or leave a trainer out by LATE 2111, than [`COUNTS`] says. None may
+/// fail in any other way, but for [`KNOWN_FAILURES`]. With these `flags` the command draws the same cases.
 fn assert_storms_pass(seeds: Range<u64>, flags: &str, draw: fn(u64) -> Case) {
-    let failures = Mutex::new(Vec::new());
+    let (range, totals) = (format!("{seeds:?}"), Mutex::new((Vec::<(u64, Failure)>::new(), Coverage::default())));
     fuzz::for_each_seed(seeds, std::thread::available_parallelism().map_or(1, usize::from).min(16), |seed| {
-        let failure = draw(seed).play().1;
-        failures.lock().unwrap().extend(failure.map(|it| format!("swarmstep lab fuzz --seeds {seed}{flags}: {it}")));
+        let (played, failure) = draw(seed).play();
+        let (failures, coverage) = &mut *totals.lock().unwrap();
+        failures.extend(failure.map(|it| (seed, it)));
+        coverage.add(seed, &played);
     });
-    let failures = failures.into_inner().unwrap();
+    let (mut failures, coverage) = totals.into_inner().unwrap();
+    failures
+        .retain(|(seed, it)| !KNOWN_FAILURES.iter().any(|known| known.0 == *seed && it.to_string().contains(known.1)));
+    let mut counts = coverage.shortcomings();
+    let left_out = failures.extract_if(.., |(_, it)| matches!(it, Failure::LeftOut { .. })).count();
+    counts.insert("left_out".into(), left_out as u64);
+    counts.iter().for_each(|(what, count)| println!("storms {range} {what} {count}"));
+    let mut failures =
+        Vec::from_iter(failures.iter().map(|(seed, it)| format!("swarmstep lab fuzz --seeds {seed}{flags}: {it}")));
+    failures.iter().for_each(|failure| println!("{failure}"));
+    failures.extend(rises(&std::fs::read_to_string(COUNTS).unwrap(), &range, &counts));
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// The counts that are over what a table has for this range of seeds. What it does not list must not happen.
+fn rises(table: &str, range: &str, counts: &BTreeMap<String, u64>) -> Vec<String> {
+    let rise = |(what, &count): (&String, &u64)| {
+        let row = table.lines().find_map(|line| line.strip_prefix(&format!("storms {range} {what} ")));
+        let most = row.map_or(0, |most| most.parse().expect("a row ends with a number"));
+        (count > most).then(|| format!("{what} has risen from {most} to {count} of the storms {range}"))
+    };
+    counts.iter().filter_map(rise).collect()
+}
+
+#[test]
+fn a_count_that_rises_or_is_new_fails_its_storms() {
+    let table = "storms 0..9 forked 2\nstorms 0..9 no_state 2\nstorms 0..9 no_quorum 2\nstorms 9..20 thin_link 5";
+    let counts = [("forked", 3), ("no_state", 2), ("no_quorum", 1), ("thin_link", 1)];
+    assert_eq!(
+        rises(table, "0..9", &counts.map(|(what, count)| (what.into(), count)).into()),
+        ["forked has risen from 2 to 3 of the storms 0..9", "thin_link has risen from 0 to 1 of the storms 0..9"]
+    );
 }
 
 const FEATURES: usize = 7;

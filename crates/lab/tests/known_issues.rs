@@ -409,10 +409,17 @@ fn a_steward_with_one_other_voter_and_many_strangers_goes_on_after_a_recovery() 
 #[test]
 #[should_panic(expected = "known issue LATE 1660")]
 fn strangers_keep_up_though_the_trusted_uplinks_are_thin() {
-    play_known_case("LATE 1660", 294, "is at epoch");
+    [294, 687].into_iter().for_each(|seed| play_known_case("LATE 1660", seed, "is at epoch"));
 }
 
 #[test]
 fn a_run_of_version_3000_resumes_though_a_later_halt_was_taken_back() {
     crate::pinned::replay(&[110_006_284]);
+}
+
+/// Any change to the round may take one of these past the bug, so it is enough that one shows it.
+#[test]
+#[should_panic(expected = "known issue LATE 2111")]
+fn every_trainer_that_has_the_time_counts_now_and_then() {
+    [118, 322, 410].into_iter().for_each(|seed| play_known_case("LATE 2111", seed, "left out"));
 }

@@ -87,16 +87,10 @@ const CHANCES: &[(Feature, f64)] = &[
     (Feature::OldDisks, 0.6),
     (Feature::FullDisks, 0.1),
     (Feature::FailedReads, 0.1),
-    // These find faults that the others miss, but one seed in 100 or 250 fails with them by open bugs. Ask for them after
-    // any change to disks or connections. See journal/bugs/check-01-kind-faults.md.
-    (Feature::HungDisks, 0.0),
-    (Feature::BrokenPairs, 0.0),
-    // Plays capped peers' rules, which no other feature reaches. Off because only 70 seeds have tried it. Ask for it after
-    // any change to who sums or serves. See journal/caps-and-hours.md.
-    (Feature::Caps, 0.0),
-    // Finds strangers who stay behind. Off because up to one seed in forty fails with it, by an open bug. Ask for it after
-    // any change to open runs. See journal/bugs/late-1660-strangers-wait-for-the-trusted.md.
-    (Feature::FewTrusted, 0.0),
+    (Feature::HungDisks, 0.08),
+    (Feature::BrokenPairs, 0.08),
+    (Feature::Caps, 0.15),
+    (Feature::FewTrusted, 0.25),
 ];
 
 /// No run can have both of a pair, so a case with the first goes without the second.

@@ -2,6 +2,7 @@
 //! must come together on one history and go on closing epochs, with no promise broken on the way.
 
 mod amendments;
+mod counting;
 mod coverage;
 mod feature;
 mod file;
@@ -28,6 +29,7 @@ use swarmstep_protocol::{OLDEST_VERSION, VERSION};
 use swarmstep_tensor::Hash;
 pub use verdict::Failure;
 
+use crate::record;
 use crate::scenario::Scenario;
 use crate::sim::{self, Intervention, Options, Played};
 
@@ -91,7 +93,8 @@ impl Case {
 
     /// The first thing that is wrong with a play of it.
     pub fn judge(&self, played: &Played) -> Option<Failure> {
-        verdict::judge(played, self.options.calm.map_or(0.0, |calm| calm.from_s)).err()
+        let verdict = verdict::judge(played, self.options.calm.map_or(0.0, |calm| calm.from_s));
+        verdict.and_then(|()| counting::judge(&record::honest(&played.lines), &self.scenario.enrol())).err()
     }
 }
 

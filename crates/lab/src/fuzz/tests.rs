@@ -135,6 +135,17 @@ fn a_swarm_whose_members_have_not_all_become_voters_fails() {
 }
 
 #[test]
+fn a_trainer_that_has_the_time_and_never_counts_fails_and_a_slow_one_does_not() {
+    let (mut played, _) = undisturbed(Vec::new());
+    let mut enrolled = Scenario { classes: vec![Class::new("open", 6, 4.0)], ..small_case().scenario }.enrol();
+    let name = enrolled[2].name.clone();
+    played.lines.retain(|line| !(matches!(line.entry, Entry::Offered(_)) && line.peer.as_ref() == Some(&name)));
+    assert!(matches!(counting::judge(&played.lines, &enrolled), Err(Failure::LeftOut { peer, .. }) if peer == name));
+    enrolled[2].samples_per_s = 0.1;
+    assert_eq!(counting::judge(&played.lines, &enrolled), Ok(()));
+}
+
+#[test]
 fn an_order_that_gives_up_a_saved_checkpoint_fails_if_only_a_quorum_was_lacking() {
     let (mut played, calm_s) = undisturbed(vec![(60.0, sim::Intervention::Rollback { back: 2 })]);
     played.limit = Some(Limit::NoQuorum);

@@ -52,6 +52,10 @@ pub enum Failure {
     /// An amendment is not in the last history. The organiser stops sending each once it is confirmed.
     #[error("unamended: the last seal has {0} of the amendments, which is not all")]
     Unamended(usize),
+    /// A trainer was in step and had the time, and yet its work did not count.
+    #[error("left out: {peer} has counted in none of the last {epochs} epochs that it had the time for")]
+    #[allow(missing_docs)]
+    LeftOut { peer: Name, epochs: u32 },
     /// The storm left nobody, which is the fuzzer's own mistake.
     #[error("nobody is online at the end")]
     Deserted,
