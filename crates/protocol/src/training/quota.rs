@@ -87,8 +87,8 @@ pub(crate) fn quota(
 /// But most seats may be helpers', so a peer also answers for as large a share of the gap as it has done of the rest.
 pub(crate) fn last_top_up(target: Samples, peers: usize, cut: Samples, dealt: Samples, lacking: Samples) -> Samples {
     let of_the_gap = Samples(lacking.0.saturating_mul(cut.0) / target.0.saturating_sub(lacking.0).max(1));
-    let part = cut.max(dealt).max(share(target, 1.0, peers as f64)).max(of_the_gap.min(lacking));
-    lacking.min(part + part)
+    let part = cut.max(dealt).max(share(target, 1.0, peers as f64));
+    lacking.min((part + part).max(of_the_gap))
 }
 
 /// One input of a sum, as [`trim`] sees it.
@@ -199,9 +199,9 @@ mod tests {
     }
 
     #[test]
-    fn a_last_top_up_fills_as_much_of_the_gap_as_its_trainer_has_done_of_the_rest_and_as_much_again() {
+    fn a_last_top_up_fills_as_much_of_the_gap_as_its_trainer_has_done_of_the_rest() {
         let least = |cut| last_top_up(TARGET, 100, Samples(cut), Samples(0), Samples(800));
-        assert_eq!([least(200), least(20)], [Samples(800), Samples(160)]);
+        assert_eq!([least(200), least(20)], [Samples(800), Samples(80)]);
     }
 
     #[test]

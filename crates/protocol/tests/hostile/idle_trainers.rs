@@ -50,6 +50,21 @@ fn a_lone_trainer_whose_batches_come_in_bursts_closes_its_first_epoch_beside_hel
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue HANG 2156")]
+fn so_does_one_whose_fellows_leave_in_mid_epoch() {
+    for seed in 1..=3 {
+        let charter = Charter { target: Samples(3200), ..charter() };
+        let trainer = |at| if at >= 5 { Box::new(Bursts(0)) as Box<dyn Trainer> } else { Box::new(Pausing(0)) };
+        let mut swarm = Swarm::of(seed, charter, 8, trainer);
+        pass(&mut swarm, 22);
+        swarm.quit_together(&[6, 7]);
+        (6..8).for_each(|peer| swarm.freeze(peer, FOREVER));
+        // The whole target takes it 200 s.
+        assert!(swarm.closes(1, Duration::from_secs(240)), "known issue HANG 2156: seed {seed}");
+    }
+}
+
 fn pass(swarm: &mut Swarm, seconds: u64) {
     swarm.run(Duration::from_secs(seconds), |_| false, |_, _| {});
 }
