@@ -16,6 +16,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [bounded-waits](bounded-waits.md) | why the voters wait a minute for up to 100 backed updates, and for ever beyond that |
 | [warrants](warrants.md) | why a recovery goes through the log, and the forks that the model found |
 | [one-promise-about-disks](one-promise-about-disks.md) | `backed` says nothing of disks, and the minute after a power-off is 20 to 40 s |
+| [waiting-for-absent-voters](waiting-for-absent-voters.md) | why restarted voters wait five minutes where two snapshots could hide a save |
 | [restart-token](restart-token.md) | telling a restart from a snapshot by a token in the machine's memory |
 | [the-pin](the-pin.md) | how a small swarm gets through a reboot with no person, and what saving then waits for |
 | [clubs](clubs.md) | thirty evenings at 400M with no organiser, and what the pin costs |
@@ -30,6 +31,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | entry | about |
 | --- | --- |
 | [owners-optimizer](owners-optimizer.md) | Muon at the owners: shards of real models, its speed, the limit on a step, and its defaults |
+| [own-weights](own-weights.md) | why a trainer's own weights are kept apart from its model |
 | [local-steps](local-steps.md) | trainers that take steps of their own, so that a capped home can take part |
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
@@ -81,6 +83,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | --- | --- |
 | [reproducible-step](reproducible-step.md) | the same bits on every machine |
 | [minimize](minimize.md) | why the library runs the backward pass, and the experiments that check a loss function |
+| [one-reference](one-reference.md) | how a run with no fingerprint gets one loss, one unit of count and one set of rows |
 | [batch-weights](batch-weights.md) | weighing a batch by its tokens, in seals that keep their old bytes |
 | [clipping](clipping.md) | clipping the epoch's mean, which no owner sees whole |
 | [overshoot](overshoot.md) | shares and trimming, so that quick trainers do not multiply the batch |
@@ -116,6 +119,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [keepers](keepers.md) | how owners keep shards of the optimizer from round to round, and what their loss costs |
 | [Muon on every member](muon-on-every-member.md) | keepers that cannot be dialled, steps that begin early, and states that last a night |
 | [catching up on every uplink](catching-up-on-every-uplink.md) | a batch of machines, an early riser and returning friends, against what their links allow |
+| [fetching what is lacking](fetching-what-is-lacking.md) | going back through one's own journal, and downloads that outlast a restart |
 | [uneven swarms](uneven-swarms.md) | servers among homes, an exodus, a crowd and deaths: what each costs, and what was changed |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |

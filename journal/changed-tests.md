@@ -908,3 +908,17 @@ The first three are corrections that its author made to [its own drafts](indepen
 | A reset shard's steps may [warm up](../outside/warmup.py), after [five cases failed](independent-check.md#after-the-last-fixes-at-36bbee0e) on that | **Accepted.** The old check was wrong for the documented optimizer, and the tolerances are the same. It is looser only where a part is exactly a first step's share of the mean, and after a skip or an unseen update, where any step of the warm-up passes |
 | `so_do_sixteen_in_the_first_pass_and_the_next`, `so_do_loaders_that_draw_far_ahead`, and LATE 1762's case in version 3003 | They failed once the round's changes met, and the system was not mended. Their limits and seeds stand, and they are expected failures of LATE 1901 and LATE 1762 | **Looser,** as any expected failure is. Another model read them, found the limits and seeds unchanged, and objected that they hid other failures. So they now also demand 97.5% distinct, under 1.3 times the shards, and every other promise and the swarm's recovery. It did not see those additions |
 | `two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute` | Its 27 seeds are played side by side | The same plays |
+
+## Since ed69aff3
+
+Each verdict is that of a model that did not write the change, by reading.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| `without_the_voters_word…` became `where_no_voter_is_in_reach…` (`client/tests/in_time.rs`) | Yes: it demanded [WRONG 2256](bugs/wrong-2256-export-calls-a-stale-checkpoint-newest.md) | Stricter. It no longer reaches the rule on an anchor's age, which `revoke` still uses |
+| `whoever_calls_or_saves_the_model_in_mid_epoch…`, and half of `a_loop_that_ends_in_mid_epoch…` (`test_local_steps.py`) | Yes: they demanded a trainer's own weights in the model between batches | Stricter: it looks after every batch. No test now looks after a plain `close()` between batches |
+| `an_edit_costs_the_epochs_steps_so_far…` | No: the promise changed, to one batch | Stricter |
+| `muons_state_takes_the_room_of_the_epochs_sum` | No: own weights take 4 bytes more | The bound for a user's loop is 8 bytes, for 4. The old one holds for the way of `swarmstep train`, but nothing checks that `train` takes that way |
+| The references in `local_reference.py` and `outside/local_checks.py` | They demanded the blend of two cuts | The same tolerance, and the blend is a planted fault. A first cut that the seal left out is checked less |
+| `two_ranks_take_the_references_steps_together` | No | It looks after every batch, and each rank edits its model. Its filter of warnings is looser, and it counts the dropped batches instead |
+| The Rust tests of owners, and the lab's recomputation, hold an idle matrix | The arithmetic changed in version 3004 | One test plays the older arithmetic. The lab would misjudge an idle matrix in an older run |

@@ -25,6 +25,10 @@ Simulated, one run each on seed 2, with the rewind switched off and on and nothi
 
 The quarter were in step after 11.5 s, and the last after 17.5, for 61 and 170. The longest epochs that are left are those of the cut itself.
 
+A simulated peer that was killed late in a download of 520 MB at 30 Mbit/s was in step 105 s after its restart, for 179.
+
+On five real peers with a state of 69 MB under Muon, an independent test by a model made 12 cuts, with kills and pauses as they healed. All were in step and had saved again within 19 s of the last fault.
+
 ## What went wrong on the way
 
 - We first freed the spare base once as many updates were backed as lead to the newest. The winner's anchor then freed it a moment before the rewind needed it. It has to be backed on the peer's own branch.

@@ -49,6 +49,12 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 690](lost-690-order-forgets-older-checkpoints.md) | after a rollback by seal, the holders deleted the checkpoints before it | fixed |
 | [LOST 722](lost-722-new-folders-are-not-synced.md) | a power cut could take the folders that five commands make | fixed |
 | [LOST 1861](lost-1861-copy-from-a-forked-log.md) | a peer deleted its copy of a checkpoint that the other side of a forked log had saved | fixed |
+| [LOST 2050](lost-2050-two-snapshots-of-four.md) | two snapshots among four voters lose a saved checkpoint if a sound voter is 41 s late | fixed |
+| [LOST 2051](lost-2051-fork-is-forgotten.md) | a peer forgets that the log has forked, and deletes its copy of the other side's checkpoint | fixed |
+| [LOST 2052](lost-2052-idle-quorum-discards-work.md) | an idle first peer comes back, and all that its friend did meanwhile is discarded | fixed |
+| [LOST 2252](lost-2252-shard-deletes-other-shards.md) | `shard` deleted shards that it had not written | fixed |
+| [LOST 2257](lost-2257-export-replaces-a-saved-checkpoint.md) | `export` replaced a file's saved checkpoint with a state that lacked it | fixed |
+| [LOST 2259](lost-2259-backup-over-the-organisers-folder.md) | a backup that was put back over the organiser's folder lost a confirmed amendment unsaid | fixed |
 
 ## Wrong answers
 
@@ -245,6 +251,33 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 910](wrong-910-visits-count-as-machines.md) | `volunteers` took each command's visit for a machine | fixed |
 | [WRONG 1060](wrong-1060-rows-repeat-after-restarts.md) | trainers that restarted used rows again, and left others out | fixed |
 | [WRONG 1061](wrong-1061-credit-has-a-hole.md) | a reboot of the first peer left a hole in `credit` for good | fixed |
+| [WRONG 2150](wrong-2150-other-weights-sent-as-a-movement.md) | under local steps, weights that were only evaluated reached the swarm's state | fixed |
+| [WRONG 2151](wrong-2151-model-has-a-trainers-own-weights.md) | under local steps, a saved or evaluated model was a trainer's own, or a mix | fixed |
+| [WRONG 2152](wrong-2152-rollback-misses-trainers-moments.md) | under local steps, a rollback did not reach the trainers' moments | fixed |
+| [WRONG 2153](wrong-2153-idle-matrix-under-muon.md) | under Muon a matrix with no gradient ran away, and with local steps became NaN and stopped the run | fixed |
+| [WRONG 2154](wrong-2154-second-cut-blends-two-movements.md) | under local steps, two contributions of one trainer made a blend of two movements | **narrowed** |
+| [WRONG 2155](wrong-2155-guessed-weights-shrink-to-zero.md) | guessed weights shrank to zero | fixed |
+| [WRONG 2200](wrong-2200-checks-open-the-data-sets-file.md) | the checks opened a data set's file, and its workers then shared it | fixed |
+| [WRONG 2201](wrong-2201-trainers-disagree.md) | trainers had other rows, losses or units, and nothing compared them | fixed |
+| [WRONG 2202](wrong-2202-gradient-edits-had-no-effect.md) | under a framework, gradient edits had no effect | fixed |
+| [WRONG 2203](wrong-2203-guessed-count-never-tested.md) | with `batch_size`, a guessed count was never tested | fixed |
+| [WRONG 2250](wrong-2250-shard-reads-files-of-no-split.md) | test rows reached the shards, while `shard` said that it skipped them | fixed |
+| [WRONG 2251](wrong-2251-shard-takes-damaged-files.md) | `shard` dropped or garbled text in silence | fixed |
+| [WRONG 2253](wrong-2253-published-model-is-another.md) | `export --hf` published another model than the run's | fixed |
+| [WRONG 2254](wrong-2254-padding-token-never-trained.md) | a real token was taken for padding, and never trained | fixed |
+| [WRONG 2255](wrong-2255-job-in-force-forgotten.md) | a resumed run forgot its script and its added data, and `eval` took that data for held-out text | fixed |
+| [WRONG 2256](wrong-2256-export-calls-a-stale-checkpoint-newest.md) | `export` beside a woken peer called an old checkpoint the newest | fixed |
+| [WRONG 2258](wrong-2258-export-just-after-the-end.md) | `export` straight after `amend --end` wrote the checkpoint before the last | fixed |
+| [WRONG 2260](wrong-2260-lost-branch-uses-up-planned-epochs.md) | a lost branch uses up the epochs before a planned end | **open** |
+| [WRONG 2262](wrong-2262-earlier-runs-text-is-held-out.md) | `eval` takes an earlier run's training text for held-out text | **open** |
+| [WRONG 2350](wrong-2350-odd-row-takes-the-loss-scale.md) | one odd row took the loss scale to 1 | fixed |
+| [WRONG 2351](wrong-2351-frameworks-never-watch-the-rows.md) | under `Trainer` and Lightning the order of the rows was never watched | fixed |
+| [WRONG 2352](wrong-2352-wrapped-model-trains-in-eval-mode.md) | a pretrained model inside a wrapper was trained in `eval()` mode | fixed |
+| [WRONG 2353](wrong-2353-old-checkpoints-buffers.md) | an old checkpoint's averaged tensors replaced the swarm's | fixed |
+| [WRONG 2354](wrong-2354-evaluation-of-rwkv.md) | under local steps, a batch after an evaluation of RWKV lacked the trainer's own weights | fixed |
+| [WRONG 2356](wrong-2356-scheduled-terms-never-compared.md) | a term with a schedule was never compared with the run's | fixed |
+| [WRONG 2357](wrong-2357-restore-loads-an-old-state.md) | after Ctrl-C, `restore()` loaded an old state | fixed |
+| [WRONG 2358](wrong-2358-module-never-gets-epoch.md) | a loss that is an `nn.Module` never got `epoch` | fixed |
 
 ## Security holes
 
@@ -390,6 +423,14 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 743](hang-743-newest-export-with-one-dialable-voter.md) | `export --newest` fails in a quick run with one dialable voter | fixed |
 | [HANG 1046](hang-1046-source-serves-a-page.md) | `init` signed a source that serves a web page | fixed |
 | [HANG 1201](hang-1201-batch-size-costs-the-quorum.md) | `amend --batch-size` against a signed script costs the quorum | fixed |
+| [HANG 2100](hang-2100-voters-who-quit-are-needed.md) | a run waits for voters who have quit in good order | **open** |
+| [HANG 2101](hang-2101-pinned-steward-is-away.md) | a quorum does not count while its pinned steward is away | **open** |
+| [HANG 2102](hang-2102-a-reboot-awaits-a-claim.md) | a run stops when its only voter reboots | **open** |
+| [HANG 2103](hang-2103-voters-have-lost-their-votes.md) | a quorum is online and saves nothing, since some have lost their votes | **open** |
+| [HANG 2104](hang-2104-enough-voters-do-not-confirm.md) | a peer that starts waits, though enough voters are there to say what is saved | **open** |
+| [HANG 2156](hang-2156-loader-in-bursts-closes-no-epoch.md) | a trainer whose batches came in bursts closed no epoch beside helpers | **narrowed** |
+| [HANG 2206](hang-2206-frameworks-miss-an-end-or-a-restore.md) | Lightning missed the run's end, and `Trainer` a restore | fixed |
+| [HANG 2264](hang-2264-stops-not-yet-worked-on.md) | other ways in which a run or `train` stops | **open** |
 
 ## Other broken promises
 
@@ -463,13 +504,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 880](hang-880-rank-ends-in-a-pause.md) | a paused job hangs after SIGTERM to rank 1 | fixed |
 | [LATE 1144](late-1144-full-disk-costs-a-busy-server.md) | a peer with a full disk costs a busy server more where messages overtake chunks | **open** |
 | [LATE 1500](late-1500-newcomers-beside-short-rounds.md) | a newcomer is late where rounds keep the uplinks busy | fixed |
-| [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | fixed |
+| [LATE 1501](late-1501-top-ups-repeat.md) | one epoch's second uploads cause the next one's | **narrowed** |
 | [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
 | [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms left a swarm of five or fewer waiting | fixed |
 | [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | **narrowed** |
 | [HANG 1862](hang-1862-halt-taken-back-hides-a-resume.md) | in version 3000, a halt that was taken back hid an earlier resume | fixed |
-| [LATE 1860](late-1860-holder-returns-as-the-voters-give-up.md) | a holder that returns just as the voters give it up costs 25 s, and its epochs | **open** |
+| [LATE 1860](late-1860-holder-returns-as-the-voters-give-up.md) | a holder that returns just as the voters give it up costs 25 s, and its epochs | fixed |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute | **narrowed** |
 | [HANG 1900](hang-1900-steward-from-a-backup.md) | a small run stops if its first peer comes back from a backup | **open** |
 | [LATE 1901](late-1901-a-short-pass-repeats-rows.md) | a short pass repeats a little more than the guide says | **open** |
@@ -477,6 +518,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1141](late-1141-first-answer-waits-its-turn.md) | a restarted member got the update for its first answer last | fixed |
 | [LATE 881](late-881-look-in-mid-pass.md) | a look at the loader in the middle of a pass raises late | fixed |
 | [LATE 760](late-760-straggler-that-has-met-no-voter.md) | a straggler that had met no voter never caught up without a quorum | fixed |
+| [LATE 2105](late-2105-answers-wait-for-a-voters-download.md) | after a blackout all wait for one voter's download | **open** |
+| [LATE 2204](late-2204-sound-losses-refused.md) | the checks refused sound losses | fixed |
+| [LATE 2205](late-2205-streams-disturbed-by-the-checks.md) | the rows that were kept for the checks disturbed a stream | fixed |
+| [LATE 2261](late-2261-lost-branch-downloads-the-state.md) | a peer that had sealed an epoch behind a cut downloaded the whole state | fixed |
+| [LATE 2263](late-2263-small-finds-of-the-testers.md) | a script with a mended loss is refused by all, and smaller finds | **open** |
+| [LATE 2355](late-2355-checksums-read-freed-memory.md) | the check for edits read freed memory once the model was sent to another process | fixed |
+| [LATE 2359](late-2359-sound-programs-end-in-the-checks.md) | four kinds of sound program ended in the checks | fixed |
 
 ## The checks themselves
 
@@ -496,3 +544,4 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 1143](check-1143-first-answer-crosses-a-forgotten-epoch.md) | the checker blamed a first answer that crossed the news of a forgotten epoch | fixed |
 | [CHECK 572](check-572-loosened-tests.md) | fault tests were loosened after they had failed | **narrowed** |
 | [CHECK 674](check-674-killed-labs-port.md) | a lab took the port on which a killed lab's peer still listened | fixed |
+| [CHECK 2107](check-2107-stalls-passed.md) | the checker passed runs that stall for good | fixed |

@@ -8,6 +8,8 @@
 
 A first peer and one volunteer train, and the first peer reboots. It never answers again, and nor does the volunteer once it restarts.
 
+The same happens in a run of three once one is revoked, since the warrant for the other two lets the first peer go on alone. An independent test of the operator's tools, by a model, showed that 3 times of 3.
+
 The lab's checker took this for [LIMIT 3](no-complete-fix.md#limit-3-too-many-voters-vanish-for-good-without-a-word), and printed "Passed", until [CHECK 2107](check-2107-stalls-passed.md). A review of the round's changes, by a model, found that.
 
 ## Cause

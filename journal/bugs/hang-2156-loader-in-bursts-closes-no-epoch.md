@@ -1,6 +1,8 @@
 # HANG 2156: a trainer whose batches came in bursts closed no epoch beside helpers
 
-**Fixed.** An independent test of the round, by a model, found it.
+**Narrowed.** It is left where other trainers have done most of the epoch so far, and then leave. An independent test of the round, by a model, found it.
+
+**What a user can do.** Give the loader enough workers that it keeps up, or only one.
 
 ## How it showed
 
@@ -13,11 +15,14 @@ After each burst its pace was far too high, so it cut once for each. Its last co
 ## Fix
 
 In `last_top_up`, a trainer also answers for as large a share of what the epoch lacks as it has done of the rest. A lone trainer so keeps its last contribution until that reaches the target.
-Nothing changes while the epoch lacks half of its target or less.
+
+The first fix asked for twice that share. A test of it, by a model, found that three such trainers then took 67 to 75 s for an epoch, against 52 before and 36 at an even pace. So it is no longer doubled.
+
+The root is the pace, which should be taken over longer than one burst. That has not been tried.
 
 ## Tests
 
-`a_lone_trainer_whose_batches_come_in_bursts_closes_its_first_epoch_beside_helpers` in `crates/protocol/tests/hostile/idle_trainers.rs`, and a unit test in `quota.rs`.
+`a_lone_trainer_whose_batches_come_in_bursts_closes_its_first_epoch_beside_helpers` in `crates/protocol/tests/hostile/idle_trainers.rs`, and a unit test in `quota.rs`. `so_does_one_whose_fellows_leave_in_mid_epoch` is an expected failure.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # WRONG 2154: under local steps, two contributions of one trainer made a blend of two movements
 
-**Fixed.** An independent test of local steps, by a model, found it.
+**Narrowed.** It is left where a seal has a trainer's later contribution without its earlier one. **No test reproduces it.** An independent test of local steps, by a model, found it.
 
 ## How it showed
 

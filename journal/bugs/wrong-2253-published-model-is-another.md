@@ -18,6 +18,8 @@ To refuse the `qwen2` tokenizer would have been simpler, but would have left fin
 
 Interrupting the command also left a hidden copy of the weights in the folder. Drafts no longer count as files there, and the next export removes them.
 
+A test of this fix, by a model, found that `export --hf` then refused a base whose settings transformers reads but does not write, such as `length_penalty` with no beams. Each is now kept only if it is valid.
+
 ## Tests
 
 `python/tests/test_publishing.py`, from `test_transformers_puts_no_other_tokenizer_in_the_place_of_the_runs` on.

@@ -8,7 +8,7 @@ An export records the settings in force, so that `init` can hold a resumed run t
 `organiser/src/in_force.rs` now records the script or the sources, the mixture and the added data sets. It names every field of `Settings`, so the compiler refuses a new one that is forgotten.
 `eval` refuses shards that the checkpoint has been trained on, also in shards of another size, and allows them for an earlier checkpoint. `train` stops reporting a held-out loss once its text is added.
 
-An export of an earlier release does not have these facts. `eval` then goes by the peer's folder, and `init` cannot know: export again.
+An export of an earlier release does not have these facts. `eval` then goes by the peer's folder, and `init` cannot know: export again. [WRONG 2262](wrong-2262-earlier-runs-text-is-held-out.md) is what is left.
 
 ## Tests
 

@@ -7,7 +7,7 @@ import sys
 from collections import Counter
 
 import pytest
-from runs import command, wait_until
+from runs import KnownIssue, command, wait_until
 from test_shards import server  # noqa: F401
 from test_train import CONFIG, ON_LOOPBACK, RUN, attempt
 
@@ -172,3 +172,20 @@ def test_added_data_is_no_held_out_text_and_a_run_that_resumes_does_not_drop_it_
     recipe = (tmp_path / "run.toml").read_text()
     (tmp_path / "next.toml").write_text(f'resume = true\nweights = "{after.name}"\n{recipe}')
     assert "`amend --add-data`" in attempt("init", tmp_path / "next.toml", "--dir", tmp_path / "next").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 2262")
+def test_the_text_of_the_run_that_is_resumed_is_no_held_out_text(office, tmp_path):
+    run = Run(office, tmp_path)
+    run.volunteer("ada")
+    run.closes(2)
+    command("export", tmp_path / "one.safetensors", f"--dir={office.first_folder}", "--newest")
+    command(*run.amend, "--pause")
+    recipe = (tmp_path / "run.toml").read_text().replace('shards = "a"', f'shards = "{run.shard("b", 30_000)}"')
+    (tmp_path / "next.toml").write_text(f'resume = true\nchange_settings = true\nweights = "one.safetensors"\n{recipe}')
+    command("init", tmp_path / "next.toml", "--dir", tmp_path / "next")
+    office.first(folder=tmp_path / "next/first-peer").close()
+    words = f"--dir={tmp_path}/next/first-peer", "--offline", f"--held-out={tmp_path}/a", "--rows=8"
+    if "held-out loss" in (done := attempt("eval", *words)).stdout:
+        raise KnownIssue(done.stdout)
+    assert "trains on the shards" in done.stderr
