@@ -508,7 +508,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 1502](late-1502-wait-for-a-state-after-an-order.md) | a peer waits for a state after an order, though one is in reach | fixed |
 | [LATE 1503](late-1503-trainers-wait-after-new-sources.md) | trainers waited after `amend --sources` | fixed |
 | [HANG 1760](hang-1760-four-storms-in-tiny-swarms.md) | four storms left a swarm of five or fewer waiting | fixed |
-| [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | **narrowed** |
+| [LATE 1762](late-1762-slow-epochs-during-a-cut.md) | during a cut, the larger side could take minutes for an epoch | fixed |
 | [HANG 1862](hang-1862-halt-taken-back-hides-a-resume.md) | in version 3000, a halt that was taken back hid an earlier resume | fixed |
 | [LATE 1860](late-1860-holder-returns-as-the-voters-give-up.md) | a holder that returns just as the voters give it up costs 25 s, and its epochs | fixed |
 | [LATE 1660](late-1660-strangers-wait-for-the-trusted.md) | a stranger can stay behind for over a minute | **narrowed** |
@@ -525,6 +525,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 2263](late-2263-small-finds-of-the-testers.md) | a script with a mended loss is refused by all, and smaller finds | **open** |
 | [LATE 2355](late-2355-checksums-read-freed-memory.md) | the check for edits read freed memory once the model was sent to another process | fixed |
 | [LATE 2359](late-2359-sound-programs-end-in-the-checks.md) | four kinds of sound program ended in the checks | fixed |
+| [LATE 2109](late-2109-an-older-state-is-downloaded.md) | after a blackout, peers downloaded an older state than their own disks had | fixed |
+| [LATE 2111](late-2111-the-same-trainer-is-always-late.md) | the same trainer can miss every epoch | **open** |
 
 ## The checks themselves
 
@@ -545,3 +547,5 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 572](check-572-loosened-tests.md) | fault tests were loosened after they had failed | **narrowed** |
 | [CHECK 674](check-674-killed-labs-port.md) | a lab took the port on which a killed lab's peer still listened | fixed |
 | [CHECK 2107](check-2107-stalls-passed.md) | the checker passed runs that stall for good | fixed |
+| [CHECK 2108](check-2108-faults-never-drawn.md) | the fuzzer left out four kinds of fault, and passed trainers that never count | fixed |
+| [CHECK 2110](check-2110-real-faults-go-by-the-clock.md) | two real fault tests fail on a starved machine | **open** |
