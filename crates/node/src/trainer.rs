@@ -66,6 +66,11 @@ pub trait Gradient: Send + 'static {
         None
     }
 
+    /// Whether the trainer has proved that its machine computed all the batches rightly. The sum is then no outlier.
+    fn is_proved(&self) -> bool {
+        false
+    }
+
     /// The sum, cut as the model cuts gradients. If it ends early, nothing is offered.
     ///
     /// Several threads take turns at the iterator. Each makes its item a chunk, encodes that and frees it, so a sum that

@@ -123,6 +123,10 @@ impl Gradient for Share {
         if let Self::Held(held) = self { held.length } else { None }
     }
 
+    fn is_proved(&self) -> bool {
+        matches!(self, Self::Held(held) if held.is_proved)
+    }
+
     fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
         let chunks: Box<dyn Iterator<Item = Vec<f32>> + Send> = match self {
             Self::Own(sum) => Box::new(sum.into_iter()),

@@ -294,18 +294,19 @@ impl PyNode {
 
     /// Says which batches that sum has, each with its loss and weight. No others count. Then calls `download`, which
     /// writes the sum while the node encodes it. If that raises, none of the sum counts.
-    /// For `buffer_growth` and `length`, see [`Gradient`](swarmstep_node::Gradient).
-    #[pyo3(signature = (batches, download, buffer_growth=1.0, length=None))]
+    /// For `buffer_growth`, `length` and `is_proved`, see [`Gradient`](swarmstep_node::Gradient).
+    #[pyo3(signature = (batches, download, buffer_growth=1.0, length=None, is_proved=false))]
     fn deliver_sum(
         &self,
         batches: Vec<(Serial, Option<f32>, Option<f64>)>,
         download: Bound<'_, PyAny>,
         buffer_growth: f32,
         length: Option<f32>,
+        is_proved: bool,
     ) -> PyResult<()> {
         let outcomes = batches.into_iter().map(|(serial, loss, weight)| Ok((serial, outcome(loss, weight)?)));
         let sums = &self.life()?.desk.sums;
-        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?, buffer_growth, length);
+        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?, buffer_growth, length, is_proved);
         let written = download.call0().map(drop);
         download.py().detach(|| sums.end_delivery(written.is_ok()));
         written

@@ -48,6 +48,7 @@ struct Delivery {
     outcomes: HashMap<Serial, Outcome>,
     buffer_growth: f32,
     length: Option<f32>,
+    is_proved: bool,
 }
 
 impl Sums {
@@ -80,7 +81,7 @@ impl Sums {
         account.announced += 1;
         let (sums, serial) = (self.clone(), account.announced);
         let batches = vec![Announced { serial, computed, state }];
-        (serial, HeldSum { sums, serial, batches, chunks: None, buffer_growth: 1.0, length: None })
+        (serial, HeldSum { sums, serial, batches, chunks: None, buffer_growth: 1.0, length: None, is_proved: false })
     }
 
     /// Waits a moment for the node to say which sum a batch belongs to, if to any.
@@ -108,12 +109,18 @@ impl Sums {
 
     /// The sum that was cut has the batches with these `outcomes`. Its values follow, and then
     /// [`end_delivery`](Self::end_delivery) must.
-    pub fn begin_delivery(&self, outcomes: HashMap<Serial, Outcome>, buffer_growth: f32, length: Option<f32>) {
+    pub fn begin_delivery(
+        &self,
+        outcomes: HashMap<Serial, Outcome>,
+        buffer_growth: f32,
+        length: Option<f32>,
+        is_proved: bool,
+    ) {
         let (chunker, chunks) = Chunker::new(&self.charter.model);
         *self.chunker() = Some(chunker);
         self.change(|account| {
             if account.cut.take().is_some() {
-                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes, buffer_growth, length });
+                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes, buffer_growth, length, is_proved });
             }
         });
     }
@@ -150,6 +157,8 @@ pub struct HeldSum {
     pub buffer_growth: f32,
     /// See [`Gradient::length`](swarmstep_node::Gradient::length).
     pub length: Option<f32>,
+    /// See [`Gradient::is_proved`](swarmstep_node::Gradient::is_proved).
+    pub is_proved: bool,
 }
 
 impl HeldSum {
@@ -173,9 +182,9 @@ impl HeldSum {
     pub fn revise(&mut self, announced: &Contribution) -> Option<Contribution> {
         let is_awaited = |account: &mut Account| account.delivered.is_none() && !account.has_ended;
         let waited = self.sums.changed.wait_while(self.sums.account(), is_awaited);
-        let Delivery { chunks, outcomes, buffer_growth, length } =
+        let Delivery { chunks, outcomes, buffer_growth, length, is_proved } =
             waited.unwrap_or_else(PoisonError::into_inner).delivered.take().unwrap_or_default();
-        (self.chunks, self.buffer_growth, self.length) = (chunks, buffer_growth, length);
+        (self.chunks, self.buffer_growth, self.length, self.is_proved) = (chunks, buffer_growth, length, is_proved);
         let is_as_announced =
             |batch: &Announced| outcomes.get(&batch.serial) == Some(&(batch.computed.loss, batch.computed.weight));
         if self.batches.iter().all(is_as_announced) {

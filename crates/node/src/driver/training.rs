@@ -98,6 +98,9 @@ fn gather(
         return reports.send(Ok(Event::Finished { job, output: None }));
     }
     let (buffer_growth, stated_length) = (sum.buffer_growth(), sum.length());
+    if sum.is_proved() {
+        reports.send(Ok(Event::Proved { job }));
+    }
     let Some((chunks, length)) = timed("encoding", || encode(&charter, counters, &contribution, sum.into_chunks()))
     else {
         return reports.finish_with(job, GATHERING, Err(GatherError::Shape));

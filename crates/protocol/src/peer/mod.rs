@@ -266,6 +266,7 @@ impl Peer {
                 self.training.on_measured(job, length);
                 self.keeper.on_measured(job, length);
             }
+            Event::Proved { job } => self.training.on_proved(&self.cx, job),
             Event::Revised { job, contribution } => self.training.on_revised(job, contribution),
             Event::Computed(computed) => {
                 self.training.on_computed(&mut self.cx, &computed);

@@ -109,12 +109,14 @@ pub(crate) struct Offer {
     pub chunks: Vec<Payload>,
     bytes: u64,
     norm: Option<Norm>,
+    /// See [`Event::Proved`](crate::Event::Proved).
+    is_proved: bool,
 }
 
 impl Offer {
-    fn new(contribution: Contribution, chunks: &[Payload], norm: Option<Norm>) -> Self {
+    fn new(contribution: Contribution, chunks: &[Payload], norm: Option<Norm>, is_proved: bool) -> Self {
         let (id, digest, bytes) = (contribution.id(), contribution.digest(), chunks.iter().map(Payload::bytes).sum());
-        Self { id, digest, contribution, chunks: chunks.to_vec(), bytes, norm }
+        Self { id, digest, contribution, chunks: chunks.to_vec(), bytes, norm, is_proved }
     }
 
     /// Whether its chunks have the formats and the lengths that the charter asks for.
@@ -187,6 +189,8 @@ pub(crate) struct Training {
     gathering: Option<(JobId, Contribution)>,
     /// The norm of what is being gathered, once that is known.
     measured: Option<Norm>,
+    /// The last gathering whose sum the trainer has proved.
+    proved: Option<JobId>,
     /// A sum that is gathered though it is not for this epoch: for its norm, or to be kept `ahead`. The trainer gathers one
     /// sum at a time.
     aside: Option<(JobId, Contribution)>,
@@ -242,6 +246,7 @@ impl Training {
             accumulator_count: 0,
             gathering: None,
             measured: None,
+            proved: None,
             aside: None,
             ahead: Vec::new(),
             own_norms: OwnNorms::default(),
@@ -792,7 +797,8 @@ impl Training {
             Some((_, period)) => self.spent_on_next(cx) < OVERDUE_TIME.max(period * OVERDUE_PERIODS),
             None => cx.since(self.cut_at) < OVERDUE_TIME,
         };
-        self.own_norms.report(cx, self.offers.iter().map(|offer| offer.norm).collect(), is_at_work)
+        let offered = self.offers.iter().map(|offer| offer.norm.filter(|_| !offer.is_proved));
+        self.own_norms.report(cx, offered.collect(), is_at_work)
     }
 
     /// The epoch of its offers has closed, and they were held to this `median`.
@@ -817,6 +823,10 @@ impl Training {
         }
     }
 
+    pub fn on_proved(&mut self, cx: &Context, job: JobId) {
+        self.proved = cx.charter.speaks_3004().then_some(job);
+    }
+
     /// Takes a job's result if the job is a gathering.
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, output: Option<&[Payload]>) {
         let is_ours = |(ours, _): &mut (JobId, Contribution)| *ours == job;
@@ -825,7 +835,8 @@ impl Training {
         let Some((_, sum)) = aside.or(cut) else { return };
         let norm = self.measured.take();
         self.encoding = cx.since(self.cut_at);
-        let Some(offer) = output.map(|chunks| Offer::new(sum, chunks, norm)) else { return };
+        let Some(offer) = output.map(|chunks| Offer::new(sum, chunks, norm, self.proved == Some(job))) else { return };
+        self.own_norms.newest_is_proved = offer.is_proved;
         if !can_count(&offer.contribution, self.epoch, &self.bases) {
             if offer.is_finite() {
                 self.own_norms.on_probed(cx, self.epoch, norm, offer.contribution.samples());

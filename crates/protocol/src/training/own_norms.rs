@@ -3,7 +3,7 @@
 use crate::runtime::context::Context;
 use crate::types::ids::{Epoch, Samples};
 use crate::types::norm_memory::{NormMemory, RecentNorms};
-use crate::types::norms::{DEFAULT_FACTOR, MedianNorm, Norm, NormReport, PastNorms};
+use crate::types::norms::{DEFAULT_FACTOR, MedianNorm, Norm, NormRange, NormReport, PastNorms};
 use crate::wire::action::Action;
 
 /// A trainer whose batches all miss their epochs measures one of them in so many epochs.
@@ -18,6 +18,8 @@ pub(crate) struct OwnNorms {
     /// A probe is a sum that missed its epoch, and was measured all the same.
     has_probed: bool,
     newest_is_probe: bool,
+    /// Then it reports nothing by which it could be left out. Its usual norm still has a say in what others are held to.
+    pub newest_is_proved: bool,
     /// The largest norm that it has taken sound gradients to have since it started.
     largest_reference: Norm,
     memory: NormMemory,
@@ -85,11 +87,13 @@ impl OwnNorms {
         let past = if cx.charter.speaks_3002() && (last.is_some() || reference.is_some()) {
             let range = self.memory.range(self.newest.filter(|_| is_at_work).map(|(_, norm)| norm));
             // After so many zeros, what came before them is no longer usual.
-            PastNorms::WithRange(usual.filter(|_| range.most != Some(Norm::ZERO)), spikes, range, reference)
+            let usual = usual.filter(|_| range.most != Some(Norm::ZERO));
+            let most = range.most.filter(|_| !self.newest_is_proved);
+            PastNorms::WithRange(usual, spikes, NormRange { most, ..range }, reference)
         } else {
             PastNorms::without_range(&cx.charter, usual, last.map(|_| spikes))
         };
-        NormReport { offered, last, past }
+        NormReport { offered, last: last.filter(|_| !self.newest_is_proved), past }
     }
 }
 

@@ -7,6 +7,9 @@
 //! A rare hard example is just as far over the median. But every trainer meets those now and then, while a fault stays with
 //! its machine. So each also reports its [`Spikes`], and a contribution that is like other trainers' spikes is no outlier.
 //!
+//! All this is a guess, for want of a proof. A contribution that its trainer has [proved](crate::Event::Proved) is reported
+//! with no norm, and so counts whatever its size. See journal/proving-gradients.md.
+//!
 //! This file has what one peer reports. [`super::census`] puts all peers' reports together.
 
 use serde::{Deserialize, Serialize};
@@ -86,7 +89,7 @@ impl Norm {
 /// What a member tells its group's leader of its gradients' sizes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NormReport {
-    /// For each of its contributions to this epoch.
+    /// For each of its contributions to this epoch. One that is proved has none.
     pub offered: Vec<Option<Norm>>,
     /// Of its newest contribution to any epoch. While that is an outlier, the forecast does not count on this peer.
     pub last: Option<Norm>,

@@ -60,6 +60,12 @@ pub enum Event {
         /// The Euclidean length of the summed gradient, before it is encoded, times the growth of any averaged buffers.
         length: f32,
     },
+    /// Comes before the end of a [`Gather`](crate::Work::Gather), if the trainer has proved that its machine computed the
+    /// sum rightly. Such a contribution is never an outlier.
+    Proved {
+        /// Which.
+        job: JobId,
+    },
     /// A job has ended.
     Finished {
         /// Which.

@@ -389,6 +389,43 @@ fn zeros_count_where_every_trainers_gradients_are_often_zero() {
 }
 
 #[test]
+fn a_runs_first_hard_examples_count_if_they_are_proved() {
+    let mut swarm = with_large_contributions(6, Staleness::Zero);
+    swarm.measure = Some(length_with_rare_examples);
+    swarm.is_proved = |_| true;
+    assert!(leaves_nobody_out(&mut swarm, 30) && swarm.offers.iter().any(is_rare));
+}
+
+#[test]
+fn a_trainer_that_proves_its_gradients_counts_whatever_their_size() {
+    let measures: [fn(&Contribution) -> f32; 2] = [
+        |it| samples(it) * if it.contributor == id(2).key { 20.0 } else { 1.0 },
+        |it| samples(it) * if it.contributor == id(2).key { 1e-4 } else { 1.0 },
+    ];
+    for measure in measures {
+        let mut swarm = with_large_contributions(4, Staleness::Zero);
+        swarm.measure = Some(measure);
+        swarm.is_proved = |it| it.contributor == id(2).key;
+        assert!(leaves_nobody_out(&mut swarm, 50) && counts_everybody(&swarm, 4));
+    }
+}
+
+#[test]
+fn a_few_easy_samples_do_not_outvote_a_quick_trainer_that_proves_its_gradients() {
+    let mut swarm = with_trainers(3, &[300, 6000, 6000]);
+    swarm.measure = Some(length_with_easy_rows);
+    swarm.is_proved = |_| true;
+    assert!(swarm.closes(4, Duration::from_secs(150)));
+}
+
+#[test]
+fn a_trainer_whose_proofs_cease_is_held_to_the_norms_of_those_that_prove_theirs() {
+    let mut swarm = with_a_faulty_peer(steady(4, Staleness::One));
+    swarm.is_proved = |it| !is_faulty(it);
+    assert!(swarm.closes(15, RECOVERY) && names_the_faulty_peer(&swarm, 0));
+}
+
+#[test]
 #[should_panic(expected = "known issue WRONG 122")]
 fn a_runs_first_hard_examples_count() {
     let mut swarm = with_large_contributions(6, Staleness::Zero);
