@@ -1,6 +1,6 @@
 # WRONG 122: a rare class is left out as a faulty machine's work
 
-**Narrowed.** Rare examples count once a few trainers have met some. A run's first few are left out.
+**Narrowed.** With `minimize` and the frameworks, rare examples are proved, and count from the first on. In a `Peer` loop a run's first few are left out.
 
 **What a user can do.** Raise `outlier_factor`.
 
@@ -40,7 +40,15 @@ A report is up to ten bytes longer. It is a new form, so a run that began with v
 
 In a run that has such spikes, a fault of up to ten times their size counts for up to three epochs in a row. Four machines that each fail now and then vouch for each other.
 
+## Computing again
+
+The table above dismissed that too soon: a stream's batch is still in its trainer's hands, and a fault that repeats shows on rows whose gradient is known.
+From version 3004 on a trainer [proves](../proving-gradients.md) a large batch in those two ways, and it then counts. That page has the figures and the cost.
+The tests are `a_runs_first_hard_examples_count_if_they_are_proved`, and `python/tests/test_soundness.py`.
+
 ## What is left
 
-A run's first hard examples are left out, until three trainers have each met one. `a_runs_first_hard_examples_count` is expected to fail.
-No rule on norms can mend that: up to that epoch, every report is the same as in a run in which that machine has just broken. Only another machine that computed the same rows could tell.
+A `Peer` loop and the built-in job prove nothing, and nor does a loss with noise from another generator than torch's. A card that runs ahead of its host tells of its first large batch too late for a proof: a data set's rows are then drawn again, and a stream's are lost.
+
+Without a proof a run's first hard examples are left out, until three trainers have each met one. `a_runs_first_hard_examples_count` is expected to fail.
+No rule on norms can mend that: up to that epoch, every report is the same as in a run in which that machine has just broken. Only computing the rows again can tell.

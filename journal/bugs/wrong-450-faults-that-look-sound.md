@@ -1,6 +1,6 @@
 # WRONG 450: a faulty machine counts if it is alone, or its gradients are not far too large
 
-**Narrowed.** Gradients that stay zero or tiny beside sound ones are left out, from version 3002 on. The other cases look like sound runs.
+**Narrowed.** Gradients that stay zero or tiny beside sound ones are left out, from version 3002 on. A machine whose lasting fault shows in its own test leaves itself out, even if it trains alone. Until that test, and in a `Peer` loop, a small fault counts.
 
 **What a user can do.** Watch the loss, and use `rollback`.
 
@@ -22,6 +22,14 @@ A single small contribution proves nothing, since a sparse loss gives every trai
 ## Tests
 
 In `crates/protocol/tests/hostile/outliers.rs`: `gradients_that_stay_zero_or_tiny_beside_sound_ones_are_left_out_until_they_are_sound_again`, and `zeros_count_where_every_trainers_gradients_are_often_zero` for honest runs.
+
+## The machine's own test
+
+A trainer [tests its machine](../proving-gradients.md) at its start and now and then. One that gives twice or half the gradient on known rows, or multiplies two known matrices wrongly, warns and hands in nothing until it passes again.
+The built-in job has only the matrices. `python/tests/test_soundness.py` has the tests, in `bfloat16` too.
+
+What such a machine hands in between the fault's start and the next test counts: `test_a_small_fault_is_left_out_before_the_machines_next_test` is expected to fail. So does a small fault that passes between two tests,
+and one that changes the loss too and spares the matrices, since a loop that has changed its loss looks the same. The rest of this page is about those cases and `Peer` loops.
 
 ## Cost, and what is left
 

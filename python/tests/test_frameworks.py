@@ -11,6 +11,7 @@ from accelerate.state import AcceleratorState, GradientState
 from runs import ON_LOOPBACK
 from swarmstep.frameworks.lightning import Trainer as LightningTrainer
 from swarmstep.frameworks.transformers import Trainer
+from swarmstep.training.soundness import Soundness
 from torch.utils.data import DataLoader
 
 pytestmark = pytest.mark.filterwarnings("error:.*(restored|dropped|no effect)")
@@ -195,3 +196,15 @@ def test_a_look_at_the_training_loader_in_mid_pass_changes_nothing(office, monke
     original, job, looks = begin(office), Job(office, steps=30, accumulation=2), []
     assert_is_sgd(original, job.model, job.run(framework), 1e-4)
     assert set(looks) == {(52, BATCH)} and not job.drops
+
+
+@pytest.mark.parametrize("framework", FRAMEWORKS)
+def test_a_batch_that_is_computed_again_for_its_proof_counts_once_and_is_logged_once(office, monkeypatch, framework):
+    proofs, logged, prove, step = [], [], Soundness.prove, Module.training_step
+    monkeypatch.setattr("swarmstep.training.soundness.MOST_GROWTH", 0)
+    monkeypatch.setattr(Soundness, "prove", lambda *given: (proofs.append(prove(*given)), proofs[-1])[1])
+    monkeypatch.setattr(Module, "log", lambda *_: logged.append(1))
+    monkeypatch.setattr(Module, "training_step", lambda self, *given: self.log("seen", 1) or step(self, *given))
+    original, job = begin(office), Job(office, 14)
+    assert_is_sgd(original, job.model, job.run(framework), 1e-4)
+    assert proofs == [True] * 14 and len(logged) == (14 if framework is with_lightning else 0)

@@ -17,6 +17,7 @@ from ..training.distributed import DistributedOptimizer
 from ..training.feeds import Drawn
 from ..training.objective import Mean
 from ..training.optimizer import Optimizer
+from ..training.verdict import Proof
 from .shown_gradient import ShownGradient
 
 
@@ -37,9 +38,9 @@ class FrameworkOptimizer(Optimizer):
         super()._check(run)
         self.shown_gradient = ShownGradient(self._model.named_parameters())
 
-    def _finish(self, drawn: Drawn, mean: Mean | None, scale: float) -> bool:
+    def _finish(self, drawn: Drawn, mean: Mean | None, scale: float, proof: Proof = False) -> bool:
         self.shown_gradient.keep(scale)
-        return super()._finish(drawn, mean, scale)
+        return super()._finish(drawn, mean, scale, proof)
 
     @property
     def epoch(self) -> int:

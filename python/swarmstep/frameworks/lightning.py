@@ -12,7 +12,7 @@ from lightning.pytorch.strategies import DDPStrategy
 from ..errors import DataSetError, LossError
 from ..peer.member import Invitation, Settings
 from ..training.distributed import DistributedOptimizer
-from ..training.objective import is_comparing
+from ..training.objective import is_comparing, is_experimenting
 from . import replaced
 from .feed import Collated, Feed, Look, with_its_keys
 from .joining import FrameworkOptimizer, Joiner, RunsSchedule
@@ -108,9 +108,11 @@ class _Peer(lightning.Callback):
         def step(collated: Collated) -> tuple[Any, Any]:
             given = collated.batch if collated.is_prepared else _prepare(trainer, collated.batch)
             counted = with_its_keys(given)
-            result = _training_step(trainer, given, index, logs=collated.is_prepared)
+            # A large batch is computed a second time, for its proof.
+            counts = collated.is_prepared and not is_experimenting()
+            result = _training_step(trainer, given, index, logs=counts)
             output, *count = result if isinstance(result, tuple) else (result,)
-            if collated.is_prepared:
+            if counts:
                 outputs.append(output)
             loss = output["loss"] if isinstance(output, Mapping) else output
             return (loss, *count) if count else loss, counted

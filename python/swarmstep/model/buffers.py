@@ -1,6 +1,7 @@
 """The buffers that a run averages, such as BatchNorm's statistics. crates/tensor/src/buffers.rs has the run's side."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
@@ -78,6 +79,15 @@ class AveragedBuffers:
             elif not is_counted or any(map(norms.is_narrow, tensors)):
                 self._calls[norm] = norms.Calls(norm, tensors[0].device)
         self._numbers = {id(it.slot.owner): _numbers_of(it.slot.owner) for it in self._possible_queues()}
+
+    @contextmanager
+    def calls_unnoted(self) -> Iterator[None]:
+        before = [(it, it.clone()) for calls in self._calls.values() for it in calls.notes]
+        try:
+            yield
+        finally:
+            for tensor, values in before:
+                tensor.copy_(values)
 
     def read_batch(self) -> None:
         """Notes what the batch has changed, whether or not it will count. Raises if that cannot be averaged."""

@@ -2,6 +2,7 @@
 
 import warnings
 from collections.abc import Iterator, Mapping
+from contextlib import AbstractContextManager
 
 import torch
 from torch import nn
@@ -176,6 +177,10 @@ class LocalModel:
     def restore_buffers(self) -> None:
         """Takes back what a batch has made of the averaged buffers, so that the module is the state's again."""
         self._averaged.restore()
+
+    def calls_unnoted(self) -> AbstractContextManager[None]:
+        """Calls of the norm layers in this context are no part of the batch."""
+        return self._averaged.calls_unnoted()
 
     def forget_buffers(self) -> None:
         """What an unsound batch has made of the averaged buffers never reaches the run."""

@@ -48,8 +48,12 @@ class Calls:
         """What `Noted.decode` reads."""
         return torch.cat([torch.stack([self._count, self._measured]).float(), self._sums.view(-1)])
 
+    @property
+    def notes(self) -> tuple[torch.Tensor, ...]:
+        return self._count, self._measured, self._sums
+
     def reset(self) -> None:
-        for tensor in (self._count, self._measured, self._sums):
+        for tensor in self.notes:
             tensor.zero_()
 
 

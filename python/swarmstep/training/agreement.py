@@ -1,6 +1,7 @@
 """Holds one loss function to the run's: the organiser's, or else that of the first trainer whose work was sealed."""
 
 import json
+import statistics
 import warnings
 from typing import NamedTuple
 
@@ -13,6 +14,8 @@ from .probe import Probe
 from .setup import Setup
 
 _ORGANISERS, _RUNS = "the organiser's", "the run's"
+MOST_NORM_RATIO = 10.0
+"""On made-up weights. Beyond that a stream's rows or its loss have another scale than the run's, and are not harder."""
 _WAY_OUT = (
     "The run goes by the first trainer whose work was sealed. If that one was wrong, or the loss is meant to change, "
     "the organiser can have it begin anew with `swarmstep amend --loss-tolerance`"
@@ -39,10 +42,22 @@ class Agreement:
         self._count_factor = 1.0
         self._matched = _Matched()
         self._standing: object = None
+        self.own_norm: float | None = None
+        """Of its gradients on made-up weights and rows of its own choice."""
+        norms = [it[2] for it in self.organisers["figures"]] if self.organisers else []
+        self._runs_norm: float | None = statistics.median(norms) if norms else None
 
     @property
     def is_outdated(self) -> bool:
         return self._standing != self._runs.standing()
+
+    @property
+    def bears_out_the_machine(self) -> bool:
+        """Whether it has given the run's figures, or with a stream of its own, gradients of about their size."""
+        if self.is_vouched_for or self._matched.text is not None:
+            return True
+        ours, theirs = self.own_norm, self._runs_norm
+        return bool(ours and theirs and max(ours, theirs) <= MOST_NORM_RATIO * min(ours, theirs))
 
     def count_factor(self, others_weight_per_sample: float | None) -> float:
         """A run with no reference has only its seals to show that others count tokens, where rows were guessed here."""
@@ -77,11 +92,12 @@ class Agreement:
         ours, factor = self._setup, self._count_factor
         has_organisers_setup = self.organisers is not None and "setup" in self.organisers
         scaled = ours | {"count_per_row": factor * (ours["count_per_row"] or 0), "counts_rows": False}
-        offer = json.dumps(ours if factor == 1 else scaled)
+        offer = json.dumps({**(ours if factor == 1 else scaled), "norm": self.own_norm})
         runs_setup = None if has_organisers_setup else self._runs.settle(Part.SETUP, lambda: offer)
         if runs_setup is not None:
             setup.compare_layers(ours, theirs := json.loads(runs_setup), _RUNS)
             factor = factor if self.is_vouched_for else setup.count_factor(ours, theirs, _RUNS)
+            self._runs_norm = theirs.get("norm")
 
         def describe() -> str | None:
             if self._matched.edition != self._runs.edition or self._matched.text is None:

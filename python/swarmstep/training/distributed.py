@@ -385,4 +385,7 @@ class DistributedOptimizer(Optimizer):
         losses = [(it.outcome.loss, it.weight) for it in sound if it.outcome.loss is not None and it.weight]
         loss = sum(one * weight for one, weight in losses) / sum(weight for _, weight in losses) if losses else None
         growth = max((it.outcome.buffer_growth for it in sound), default=1.0)
-        super()._hand_in(used, Gradient(mean, 1.0, loss, total if sound else None, buffer_growth=growth))
+        is_proved = not any(it.outcome.lacks_proof for it in sound)
+        super()._hand_in(
+            used, Gradient(mean, 1.0, loss, total if sound else None, buffer_growth=growth, proof=is_proved)
+        )

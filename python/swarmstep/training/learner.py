@@ -17,9 +17,11 @@ from .experiments import Experiments
 from .feeds import DataSet, Loading, Stream, is_data_set
 from .feeds import Drawn as Drawn
 from .loader import check_loading
-from .objective import Loss, Objective
+from .objective import Loss, Mean, Objective
 from .probe import Probe
+from .soundness import Soundness
 from .source import Collate
+from .verdict import Proof
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -32,7 +34,7 @@ SCANNED_ROWS, SCAN_S = 512, 2.0
 LENIENCY = 4.0
 """For a loss that has passed a stricter check: the organiser's, or the one at the start."""
 TIME_PER_TRIAL = 400
-"""The next trial comes after so many times as long as the last one took."""
+"""The next trial, or test of the machine, comes after so many times as long as the last one took."""
 
 
 @dataclass
@@ -44,6 +46,7 @@ class Passed:
     next_trial_at: float
     odd_rows: list[int]
     agreement: Agreement
+    soundness: Soundness
 
 
 class Learner:
@@ -89,15 +92,18 @@ class Learner:
             self._agreement = Agreement(
                 optimizer._reference, optimizer.run.fingerprint, isinstance(self._feed, DataSet)
             )
+            self._soundness = Soundness(optimizer._local, TIME_PER_TRIAL)
             # A loop may call `minimize` anew for each pass.
             given, passed = (loss, self._collate, self.batch_size, self._hooks, self._terms), optimizer._passed
             if passed is not None and passed.data is data and passed.given == given:
                 self._next_trial_at, self._feed.examples.odd = passed.next_trial_at, passed.odd_rows
-                self._agreement = passed.agreement
+                self._agreement, self._soundness = passed.agreement, passed.soundness
             elif experiments and not optimizer.ended:
                 with self._feed.ready_for_checks():
                     optimizer._on_every_rank(self._check_first)
-                optimizer._passed = Passed(data, given, self._next_trial_at, self._feed.examples.odd, self._agreement)
+                optimizer._passed = Passed(
+                    data, given, self._next_trial_at, self._feed.examples.odd, self._agreement, self._soundness
+                )
                 # The swarm may have moved on meanwhile.
                 optimizer.restore()
 
@@ -142,17 +148,29 @@ class Learner:
                 self._refuse_other_size()
                 if self._experiments:
                     self._check_again()
-                if not optimizer._put_in_own_weights() and self._experiments and self._undoes_edit():
-                    optimizer._put_in_own_weights()
-                mean = objective.backward(drawn.batch if self._has_the_runs_size(drawn) else None)
+                mean, proof = self._compute(drawn)
                 if mean is not None and (factor := self._agreement.count_factor(optimizer._weight_per_sample)) != 1:
                     mean = mean._replace(count=mean.count * factor)
                 optimizer._reference.note_batch()
-                objective.adapt_scale(optimizer._finish(drawn, mean, objective.scale))
+                objective.adapt_scale(optimizer._finish(drawn, mean, objective.scale, proof))
             finally:
                 objective.clear()
             optimizer._go_on()
         return None if mean is None else mean.loss
+
+    def _compute(self, drawn: Drawn) -> tuple[Mean | None, Proof]:
+        """Leaves the gradient in the model, and says whether that is proved. A faulty machine leaves the batch out."""
+        objective, soundness, source = self._objective, self._soundness, self._feed.examples.source
+        is_left_out = soundness.is_faulty(objective, source) or not self._has_the_runs_size(drawn)
+        if not self._optimizer._put_in_own_weights() and self._experiments and self._undoes_edit():
+            self._optimizer._put_in_own_weights()
+        soundness.note_start(drawn.batch, self._agreement.bears_out_the_machine)
+        mean = objective.backward(None if is_left_out else drawn.batch)
+        proof = mean is not None and soundness.prove(objective, source, mean)
+        if mean is not None and soundness.has_found_fault:
+            self._optimizer._local.restore_buffers()
+            return None, False
+        return mean, proof
 
     def skip(self) -> None:
         """Takes a turn with no batch, and so loads the newest state."""
@@ -191,6 +209,9 @@ class Learner:
         trials, leniency = (1, LENIENCY) if agreement.is_vouched_for else (FIRST_TRIALS, 1.0)
         with self._timed(trials), self._probe() as probe:
             Experiments(probe, examples, terms, leniency).run(self.batch_size, trials)
+        with self._probe() as probe:
+            self._soundness.learn_answers(probe, examples, terms.batch_size or min(self.batch_size, 2))
+        agreement.own_norm = None if (known := self._soundness.known) is None else known.norm
         # The other ranks have yet to hear what rank 0 offers, and compare before their first batch.
         if optimizer._is_peer:
             with self._probe() as probe:

@@ -234,7 +234,8 @@ class LocalSteps(Sums):
             self._node.write_sum(offset, more.numpy())
 
         with arithmetic():
-            self._node.deliver_sum(counted, download, total.buffer_growth(), math.sqrt(total.squared_length))
+            length = math.sqrt(total.squared_length)
+            self._node.deliver_sum(counted, download, total.buffer_growth(), length, total.is_proved())
         self._sent = sent._replace(weight=sent.weight + weight)
 
     def _positions(self) -> Iterator[devices.Part]:

@@ -27,7 +27,7 @@ from .pace import fitted
 from .setup import MOST_COUNT_RATIO
 from .source import Collate
 from .sums import Sums
-from .verdict import NO_GRADIENT, Gradient, Verdict, known, number
+from .verdict import NO_GRADIENT, Gradient, Proof, Verdict, known, number
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -299,7 +299,7 @@ class Optimizer(Member, torch.optim.Optimizer):
                 _tell_of_edit()
         self.restore()
 
-    def _finish(self, drawn: Drawn, mean: Mean | None, scale: float) -> bool:
+    def _finish(self, drawn: Drawn, mean: Mean | None, scale: float, proof: Proof = False) -> bool:
         """Ends the turn with the gradient that is in the model, over `scale`. Gives whether that scale is too large."""
         used = drawn.ids if isinstance(drawn.ids, int) else [drawn.ids]
         # A stream's sample ids follow from a hash, and the gradient's would have to be waited for.
@@ -320,7 +320,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             count = count if isinstance(count, torch.Tensor) else checked_count(count or 0.0)
             flag = is_edited if isinstance(is_edited, torch.Tensor) else None
             gradient = Gradient(self._local.gradient(), 1 / scale, loss, count, flag, fingerprint=fingerprint)
-            self._hand_in_batch(used, gradient, card)
+            self._hand_in_batch(used, gradient._replace(proof=proof), card)
         has_overflowed, self._has_overflowed = self._has_overflowed, False
         return has_overflowed
 

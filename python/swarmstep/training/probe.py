@@ -114,12 +114,10 @@ class Probe:
         self._scale = objective.scale if factor == 1 else self._scale
         while True:
             with self.batch(seed, len(rows)):
-                reading = self.read(objective.backward(self.collate(rows), factor * self._scale / objective.scale))
-                if not reading.count:
-                    raise Void
-                folded, norm = _folded(objective.parameters, 1 / (factor * self._scale))
-            if math.isfinite(norm):
-                return reading._replace(gradient={name: it * reading.count for name, it in folded.items()}, norm=norm)
+                mean = objective.backward(self.collate(rows), factor * self._scale / objective.scale)
+                reading = self.reading_in_model(mean, factor * self._scale)
+            if math.isfinite(reading.norm):
+                return reading
             if factor != 1 or self._scale == 1:
                 raise Void
             self._scale = max(self._scale / step, 1.0)
@@ -134,6 +132,13 @@ class Probe:
             if self.objective.scale in fitting:
                 break
         self.objective.scale = max(fitting, default=self.objective.scale)
+
+    def reading_in_model(self, mean: Mean | None, scale: float) -> Reading:
+        """With the gradient that a backward pass on `scale` times this `mean` has left."""
+        if not (reading := self.read(mean)).count:
+            raise Void
+        folded, norm = _folded(self.objective.parameters, 1 / scale)
+        return reading._replace(gradient={name: it * reading.count for name, it in folded.items()}, norm=norm)
 
     def find_moved(self, rows: Sequence[Any]) -> list[Slot]:
         """The moving tensors that this batch changes."""

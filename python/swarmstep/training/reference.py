@@ -4,10 +4,11 @@ They are the organiser's, or else the first trainer's. A newcomer never sees the
 the same ones. See journal/minimize.md.
 """
 
+import functools
 import hashlib
 import warnings
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from typing import Any, TypedDict, cast
 
 import numpy as np
@@ -93,6 +94,20 @@ class Reference(_Figures, _LaterKeys):
     """The kinds of layer that were out of training mode. The figures do not show this or the last."""
 
 
+class MadeUpWeights:
+    """For the tensors that may move, and `also` those."""
+
+    def __init__(self, probe: Probe, examples: Examples, size: int, also: Sequence[Slot] = ()) -> None:
+        with at_epoch(0):
+            moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
+        slots, named = list(enumerate(_slots(probe.objective.model))), {id(it.tensor) for it in (*moved, *also)}
+        self.weights = [(at, *_spread_of(it.tensor)) for at, it in slots if id(it.tensor) in named or _may_move(it)]
+        self.trained = [at for at, it in slots if it.tensor.requires_grad]
+
+    def put_in(self, probe: Probe) -> AbstractContextManager[Probe]:
+        return _made_up(probe, _slots(probe.objective.model), self.weights, self.trained)
+
+
 def describe(
     model: nn.Module, loss: Loss, data: Any, collate: Collate | None, terms: Terms, loss_scale: float
 ) -> Reference:
@@ -131,15 +146,12 @@ def _describe(
 ) -> Reference:
     """Makes up the tensors that may move, and `also` those."""
     model = probe.objective.model
-    with at_epoch(0):
-        moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
-    slots, made_up, kinds_held = _slots(model), {id(it.tensor) for it in (*moved, *also)}, _kinds_held(model)
+    made_up, slots, kinds_held = MadeUpWeights(probe, examples, size, also), _slots(model), _kinds_held(model)
     numbers = [chance.choices(range(len(probe.source)), k=size) for _ in range(BATCHES)]
     for batch, odd in zip(numbers, examples.odd, strict=False):
         batch[-1] = odd
-    weights = [(at, *_spread_of(it.tensor)) for at, it in enumerate(slots) if id(it.tensor) in made_up or _may_move(it)]
-    trained = [at for at, it in enumerate(slots) if it.tensor.requires_grad]
-    with _made_up(probe, slots, weights, trained) as probe:
+    weights, trained = made_up.weights, made_up.trained
+    with made_up.put_in(probe) as probe:
         first = _figures(probe, numbers, seeds, count_factor)
         if not (numbers := first["batches"]):
             raise LossError(
@@ -357,7 +369,6 @@ def _made_up(
 ) -> Iterator[Probe]:
     """Gives a probe of the made-up model. The values fit `bfloat16`, so that a model of that type has the very same."""
     model = probe.objective.model
-    noise = torch.from_numpy(np.random.RandomState(0).standard_normal(_NOISE_VALUES)).float()
     flags = [(it.tensor, it.tensor.requires_grad) for it in slots if it.kind == "parameter"]
     before = [(slots[at].tensor.detach(), slots[at].tensor.detach().to("cpu", copy=True)) for at, _, _ in weights]
     true_values = {(ours.data_ptr(), ours.shape): values for ours, values in before}
@@ -370,7 +381,7 @@ def _made_up(
     hook = model.register_state_dict_post_hook(show_true_values)  # type: ignore[no-untyped-call]
     try:
         for (at, mean, spread), (ours, _) in zip(weights, before, strict=True):
-            values = (mean + spread * noise.roll(997 * at)).bfloat16().to(ours.device)
+            values = (mean + spread * _noise().roll(997 * at)[: ours.numel() or 1]).bfloat16().to(ours.device)
             ours.copy_(values.repeat(ours.numel() // len(values) + 1)[: ours.numel()].view(ours.shape))
         with_gradient = {id(slots[at].tensor) for at in trained}
         for parameter, _ in flags:
@@ -383,6 +394,11 @@ def _made_up(
         for ours, values in before:
             ours.copy_(values)
         hook.remove()
+
+
+@functools.cache
+def _noise() -> Tensor:
+    return torch.from_numpy(np.random.RandomState(0).standard_normal(_NOISE_VALUES)).float()
 
 
 def _slots(model: nn.Module) -> list[Slot]:

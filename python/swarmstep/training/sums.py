@@ -74,6 +74,9 @@ class Sum:
         counted = [it.buffer_growth for it in self.outcomes.values() if not it.drop_reason]
         return sum(counted) / len(counted) if counted else 1.0
 
+    def is_proved(self) -> bool:
+        return not any(it.lacks_proof for it in self.outcomes.values())
+
     def drop(self, reason: str) -> None:
         """Begins again from zero. No batch so far will count."""
         batches = [*self.outcomes, *(batch for batch, _ in self.awaited)]
@@ -191,4 +194,5 @@ class Sums:
             self._hand_over(total, counted)
 
     def _hand_over(self, total: Sum, counted: Counted) -> None:
-        self._node.deliver_sum(counted, lambda: total.download(self._node.write_sum), total.buffer_growth())
+        write = self._node.write_sum
+        self._node.deliver_sum(counted, lambda: total.download(write), total.buffer_growth(), None, total.is_proved())

@@ -1,7 +1,7 @@
 """Judges a batch on the device that computed it, so that the host need not wait to know whether to add it."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +17,9 @@ Number = Tensor | float
 """A tensor here is a single value on the gradient's device, which may not have computed it yet."""
 
 LEAST_WEIGHT, MOST_WEIGHT = _core.WEIGHT_RANGE
+_UNSOUND_AND_EDITED = 2
+MOST_PROVED_BUFFER_GROWTH = 4.0
+"""A proof is of the gradient, in which garbage in BatchNorm's statistics need not show."""
 
 
 def number(value: Number | None, card: torch.device | None) -> Number | None:
@@ -28,6 +31,17 @@ def number(value: Number | None, card: torch.device | None) -> Number | None:
 
 def known(value: Number | None) -> float | None:
     return None if isinstance(value, Tensor) else value
+
+
+class Unjudged(NamedTuple):
+    """A batch's length on a card, and what says from it whether the batch is proved. Any thread may call that."""
+
+    length: Tensor
+    is_proved: Callable[[float], bool]
+
+
+Proof = Unjudged | bool
+"""See `Soundness`."""
 
 
 class Gradient(NamedTuple):
@@ -43,6 +57,7 @@ class Gradient(NamedTuple):
     fingerprint: int | None = None
     """Of a stream's batch. Without it the gradient is hashed."""
     unread: Unread | None = None
+    proof: Proof = False
 
 
 NO_GRADIENT = Gradient()
@@ -54,15 +69,22 @@ class Outcome(NamedTuple):
     drop_reason: str | None = None
     """Why the batch is not in its sum, if it is not."""
     buffer_growth: float = 1.0
+    is_proved: bool = False
+
+    @property
+    def lacks_proof(self) -> bool:
+        """Whether it adds to its sum what nobody has proved."""
+        adds_nothing = self.drop_reason is not None or self.weight == 0
+        return not adds_nothing and not (self.is_proved and self.buffer_growth <= MOST_PROVED_BUFFER_GROWTH)
 
 
 class Verdict:
     """Whether a gradient is sound."""
 
     def __init__(self, gradient: Gradient, samples: int, limit: float, is_hashed: bool) -> None:
-        parts, scale, loss, weight, is_edited, growth, self.fingerprint, self._unread = gradient
+        parts, scale, loss, weight, is_edited, growth, self.fingerprint, self._unread, self._proof = gradient
         self.samples, self._is_scaled = samples, scale < 1
-        self.so_far = Outcome(known(loss), known(weight), buffer_growth=growth)
+        self.so_far = Outcome(known(loss), known(weight), buffer_growth=growth, is_proved=self._proof is True)
         """What the host knows without the device."""
         self.late_parts: list[devices.Part] = []
         """What the buffers that were unread add to the sum, after `wait`. They lie on the host."""
@@ -93,7 +115,9 @@ class Verdict:
             is_sound &= ~is_edited
         self._is_left_out = (~is_sound).float()
         self.factor = scale * (samples if weight is None else weight)
-        facts = {"is_left_out": self._is_left_out, "peak": peak, "loss": loss, "weight": weight, "edit": is_edited}
+        objections = self._is_left_out if is_edited is None else self._is_left_out + is_edited
+        length = self._proof.length.to(device.place) if isinstance(self._proof, Unjudged) else None
+        facts = {"objections": objections, "peak": peak, "loss": loss, "weight": weight, "length": length}
         unknown = {name: it.float() for name, it in facts.items() if isinstance(it, Tensor)}
         values, self._names = torch.stack(list(unknown.values())), list(unknown)
         self._reading = device.read(values if self._unread is None else torch.cat([values, self._unread.values]))
@@ -106,7 +130,7 @@ class Verdict:
             facts, buffers = np.split(self._reading.wait().numpy(), [len(self._names)])
             known_facts = dict(zip(self._names, facts.tolist(), strict=True))
             outcome = self._outcome(known_facts)
-            if self._unread is not None and not known_facts["is_left_out"]:
+            if self._unread is not None and not known_facts["objections"]:
                 outcome = self._take_buffers(self._unread.changes(buffers), outcome)
             self.so_far, self._reading = outcome, None
         return self.so_far
@@ -120,11 +144,12 @@ class Verdict:
 
     def _outcome(self, facts: dict[str, float]) -> Outcome:
         loss, weight = facts.get("loss", self.so_far.loss), facts.get("weight", self.so_far.weight)
-        if not facts["is_left_out"]:
-            return self.so_far._replace(loss=loss, weight=weight)
+        if not facts["objections"]:
+            is_proved = self._proof.is_proved(facts["length"]) if isinstance(self._proof, Unjudged) else self._proof
+            return self.so_far._replace(loss=loss, weight=weight, is_proved=is_proved)
         if weight is not None and 0 <= weight < LEAST_WEIGHT:
             return Outcome(weight=0.0)
-        if facts.get("edit"):
+        if facts["objections"] == _UNSOUND_AND_EDITED:
             return Outcome(drop_reason="parameters_changed")
         if self._is_scaled and math.isfinite(loss or 0.0) and not math.isfinite(facts["peak"]):
             return Outcome(drop_reason="scaler")
