@@ -57,8 +57,9 @@ The aim was 2% at most, and small batches miss it. Each batch's gradient is read
 | Hold the gradient to the slope of the loss | Not built. Straight-through estimators and stopped gradients would fail it |
 | Hand in the second result, and spare the copy of the first | Not built. A batch that noise made large would be drawn again, which is a bias |
 | Prove every trainer's first batch | Built, and dropped. It broke the test that a loop is checked only once. The first checks give the first bound |
-| Keep Python's and NumPy's generators too, for each batch | Built, and dropped. Keeping all three took 5.0% of a tiny model's loop, and 1.5% at 0.8 million parameters |
+| Keep Python's generator too, beside torch's and NumPy's, for each batch | Built, and dropped. Keeping all three took 5.0% of a tiny model's loop, and 1.5% at 0.8 million parameters |
 | Measure a batch with `_foreach_norm` on a processor | Built, and dropped. With it, proving took 4.0% at 0.8 million parameters, and with dot products 3.4% |
+| Test the machine after the batch has been computed again | Built, and dropped. A loss that notes its last call then had the known batch there, and a test of the losses failed |
 | Read a card's length in a transfer of its own | Built, and dropped. It rides with the batch's other figures |
 
 One wrong guess: we took an unchanged loss beside a scaled gradient for a sure fault. A test's loss was zero on made-up weights, its loop multiplied it by 1,000, and the trainer left itself out for good. A loss of zero proves no fault.

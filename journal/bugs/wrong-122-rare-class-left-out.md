@@ -48,7 +48,7 @@ The tests are `a_runs_first_hard_examples_count_if_they_are_proved`, and `python
 
 ## What is left
 
-A `Peer` loop and the built-in job prove nothing, and nor does a loss with noise from another generator than torch's. A card that runs ahead of its host tells of its first large batch too late for a proof: a data set's rows are then drawn again, and a stream's are lost.
+A `Peer` loop and the built-in job prove nothing, and nor does a loss with noise from another generator than torch's or NumPy's global one. A card that runs ahead of its host tells of its first large batch too late for a proof: a data set's rows are then drawn again, and a stream's are lost.
 
 Without a proof a run's first hard examples are left out, until three trainers have each met one. `a_runs_first_hard_examples_count` is expected to fail.
 No rule on norms can mend that: up to that epoch, every report is the same as in a run in which that machine has just broken. Only computing the rows again can tell.

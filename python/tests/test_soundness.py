@@ -106,7 +106,7 @@ def test_a_proof_leaves_the_gradient_the_statistics_and_the_noise_as_they_were(o
 
     def loss(model, batch):
         mean = model(batch[:, None, :8]).square().mean()
-        calls.append(is_experimenting())
+        calls.append((is_experimenting(), len(batch)))
         if not is_experimenting():
             seen.append((torch.autograd.grad(mean, model[2].weight, retain_graph=True)[0], torch.get_rng_state()))
             seen.append(model[0].running_mean.clone())
@@ -114,7 +114,11 @@ def test_a_proof_leaves_the_gradient_the_statistics_and_the_noise_as_they_were(o
 
     def finish(*given):
         (gradient, noise), statistics = seen
-        assert given[3] and calls[-1] and int(*[it.notes[0] for it in optimizer._local._averaged._calls.values()]) == 1
+        assert (
+            given[3]
+            and calls[-1] == (True, 8)
+            and int(*[it.notes[0] for it in optimizer._local._averaged._calls.values()]) == 1
+        )
         assert torch.equal(model[2].weight.grad, gradient) and torch.equal(torch.get_rng_state(), noise)
         assert torch.equal(model[0].running_mean, statistics)
         return type(optimizer)._finish(optimizer, *given)

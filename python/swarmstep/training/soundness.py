@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterator, MutableMapping
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -79,6 +80,7 @@ class Soundness:
         self._start = None
         if is_vouched_for and self._finding is Finding.SOUND and time.monotonic() > self._next_proof_at:
             generators: list[tuple[Callable[[Any], object], Any]] = [
+                (np.random.set_state, np.random.get_state()),
                 (torch.set_rng_state, torch.get_rng_state()),
                 *(_generator_of(it.place) for it in self._local.devices if it.place.type != "cpu"),
             ]
@@ -126,8 +128,9 @@ class Soundness:
         with suppress(*NO_ANSWER), self._probe(objective, source) as probe:
             first = probe.reading_in_model(mean, objective.scale)
             with _gradients_aside(objective):
-                is_same = are_alike(first, probe.anew(start.rewind).gradient([], seed=0))
                 self._test(objective, source)
+                # This comes last, so that whatever the loss notes of its last call is of this batch.
+                is_same = are_alike(first, probe.anew(start.rewind).gradient([], seed=0))
         if not is_same:
             self._next_proof_at = self._time_for_next(began)
         return is_same and self._finding is Finding.SOUND
