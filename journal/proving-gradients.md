@@ -42,9 +42,9 @@ The share of the loop's processor time that it takes, for a network of three lay
 
 | parameters | rows in a batch | a batch | the machine's tests | keeping and measuring each batch, and proofs | in all |
 | --- | --- | --- | --- | --- | --- |
-| 816 | 16 | 2.6 ms | 0.7% | 5.4% | 6.1% |
-| 0.8 million | 64 | 13 ms | 0.4% | 3.8% | 4.2% |
-| 3.1 million | 512 | 208 ms | 0.2% | 0.9% | 1.1% |
+| 816 | 16 | 3.1 ms | 0.6% | 8.6% | 9.2% |
+| 0.8 million | 64 | 11 ms | 0.3% | 4.6% | 4.9% |
+| 3.1 million | 512 | 175 ms | 0.3% | 1.0% | 1.3% |
 
 The aim was 2% at most, and small batches miss it. Each batch's gradient is read once more, whatever its rows. The pass that finds its peak could measure it too, but comes after the batch can be computed again. The start takes 13 more calls of the loss, on two rows each.
 
@@ -57,7 +57,7 @@ The aim was 2% at most, and small batches miss it. Each batch's gradient is read
 | Hold the gradient to the slope of the loss | Not built. Straight-through estimators and stopped gradients would fail it |
 | Hand in the second result, and spare the copy of the first | Not built. A batch that noise made large would be drawn again, which is a bias |
 | Prove every trainer's first batch | Built, and dropped. It broke the test that a loop is checked only once. The first checks give the first bound |
-| Keep Python's generator too, beside torch's and NumPy's, for each batch | Built, and dropped. Keeping all three took 5.0% of a tiny model's loop, and 1.5% at 0.8 million parameters |
+| Keep Python's generator too, beside torch's and NumPy's, for each batch | Built, and dropped. Keeping all three took 5.0% of a tiny model's loop, and 1.5% at 0.8 million parameters. These two take 4.4% and 1.2%, and that of torch alone 1.3% and 0.4% |
 | Measure a batch with `_foreach_norm` on a processor | Built, and dropped. With it, proving took 4.0% at 0.8 million parameters, and with dot products 3.4% |
 | Test the machine after the batch has been computed again | Built, and dropped. A loss that notes its last call then had the known batch there, and a test of the losses failed |
 | Read a card's length in a transfer of its own | Built, and dropped. It rides with the batch's other figures |
