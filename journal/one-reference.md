@@ -35,7 +35,22 @@ and a rollback goes back to its seal's. An organiser who wants no such risk save
 | noise | The larger of the two variances counts, and there are three tries |
 | memory | If a pair of rows does not fit, there is a warning and no comparison |
 
-A schedule that the loop keeps outside the function, and an augmentation that is fixed for each process, look like another loss and are refused.
+A schedule that the loop keeps outside the function looks like another loss. [Later tests](bugs/late-2400-the-same-program-was-refused.md) found four more ways in which the honest differ.
+
+## Phases
+
+A program may call `minimize` with another loss or data set from some epoch on. The first design [ended every trainer there](bugs/late-2401-phases-ended-every-trainer.md).
+A trainer whose batches have matched a part, and which then differs from it, offers the fourth part. That says only that the program has phases, and which part changed first. From then on a difference brings a warning.
+
+| option | why not |
+| --- | --- |
+| A reference for each phase (not built) | A seal has four parts, each set once. A list needs a change to the seals. It is the right design, as a wrong loss would be refused in every phase |
+| The second phase's figures in the fourth part (not built) | A newcomer in a third phase would be refused, or else the figures would refuse nobody |
+| Let in only the trainer that has changed (not built) | Every restart in a later phase would be refused |
+| Read only the sealed fourth part (not built) | A newcomer would be refused throughout the phase's first epoch. So it offers a question to hear the proposer's choice, and withdraws it |
+
+Trainers adopt the proposer's choice, and at first one adopted a question that had just been withdrawn. So a question is never adopted.
+The price: one volunteer who trains rightly and then changes its loss turns the refusals of losses into warnings, until the reference begins anew.
 
 ## What it costs
 

@@ -1,14 +1,16 @@
 """With no fingerprint, every trainer is held to the rows, the loss and the unit of the first whose work was sealed."""
 
+import copy
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import lightning
 import pytest
 import swarmstep
 import torch
-from runs import command, wait_until
+from runs import KnownIssue, command, wait_until
 from swarmstep.peer.reference import Part
 from test_users_parts import programs  # noqa: F401
 from torch import nn
@@ -110,6 +112,17 @@ def test_a_strangers_loss_never_becomes_the_runs(office):
         next(eve.minimize(smoothed, TOKENS, 2))
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 2406")
+def test_a_stranger_is_held_to_the_choice_before_it_is_sealed(office):
+    model = nn.Sequential(*network()[:2], nn.Linear(8, 16))
+    office.init(model, rows=ROWS, open=True)
+    (first := office.first(model)).minimize(by_tokens, TOKENS, 8)
+    eve = office.join("eve", first.address, copy.deepcopy(model), vote=False)
+    with suppress(swarmstep.LossError):
+        eve.minimize(smoothed, TOKENS, 8)
+        raise KnownIssue
+
+
 def test_it_begins_anew_when_the_organiser_amends_what_a_loss_may_do(office):
     office.init(network(), rows=ROWS)
     close_an_epoch(first := office.first(network()))
@@ -118,8 +131,10 @@ def test_it_begins_anew_when_the_organiser_amends_what_a_loss_may_do(office):
         pool.submit(command, "amend", "--loss-tolerance", 0.006, "--dir", office.dir, "--peer", first.address, "--yes")
         wait_until(lambda: next(batches) is not None and first._terms.loss_tolerance)
     close_an_epoch(first, smoothed, TOKENS.flip(0))
+    ben = office.join("ben", first.address, network(), vote=False)
     with pytest.raises(swarmstep.LossError, match=NOT_THE_RUNS):
-        first.minimize(by_tokens, TOKENS.flip(0), 8)
+        ben.minimize(by_tokens, TOKENS.flip(0), 8)
+    close_an_epoch(ben, smoothed, TOKENS.flip(0))
 
 
 def test_a_schedule_does_not_make_a_later_trainers_loss_another(office):

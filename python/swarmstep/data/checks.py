@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 from .. import _core
 from ..errors import DataSetError
-from ..peer.reference import Part, RunsReference
+from ..peer.reference import WAY_OUT, Part, RunsReference
 from . import fingerprint, old_fingerprint
 from .drawn import FingerprintCheck
 from .own_class import LoaderWatch
@@ -47,15 +47,20 @@ def of(node: _core.Node | None, text: str | None, reference: RunsReference) -> R
 
 
 class _ReferenceCheck:
-    """Goes by the first trainer's fingerprint. In a run whose version has no reference, trainers compare digests."""
+    """Goes by the first trainer's fingerprint. With no reference, or in a later phase, trainers compare digests."""
 
     def __init__(self, reference: RunsReference, folder: Path | None, trainers: TrainersCheck | None) -> None:
         self._reference, self._folder, self._trainers = reference, folder, trainers
         self._settled: tuple[Sized, object] | None = None
         self._text: str | None = None
         self._check: FingerprintCheck | None = None
+        self._data: Sized | None = None
+        self._has_trained_on_others = self._is_later_phase = False
+        """Of `_data`."""
 
     def _in_use(self) -> list[RowCheck]:
+        if self._is_later_phase:
+            return [self._trainers] if self._trainers else []
         return [it for it in (self._trainers if self._reference.edition is None else None, self._check) if it]
 
     def prepare(self, data: Sized) -> None:
@@ -67,21 +72,26 @@ class _ReferenceCheck:
         if self._settled is None or self._settled[0] is not data or self._settled[1] != self._standing():
             if (text := self._reference.settle(Part.ROWS, lambda: _fingerprint_of(data))) != self._text:
                 self._text, self._check = text, None if text is None else FingerprintCheck(text, self._folder)
-            self._settled = data, self._standing()
+            self._settled, self._is_later_phase = (data, self._standing()), False
+            has_others = data is not self._data or self._has_trained_on_others
+            self._data, self._has_trained_on_others = data, has_others and self._reference.has_trained_with(Part.ROWS)
         for it in self._in_use():
             try:
                 it.check(data, rows)
             except DataSetError as error:
                 if it is not self._check:
                     raise
-                whose = "rank 0's" if self._reference.edition is None else "those of its first trainer"
+                self._is_later_phase = self._reference.allows_phase(Part.ROWS, self._has_trained_on_others, error)
+                if self._is_later_phase:
+                    return
+                whose = "rank 0's" if self._reference.edition is None else f"those of its first trainer. {WAY_OUT}"
                 raise DataSetError(f"{error}. The run has no fingerprint, so its rows are {whose}") from None
 
     def _standing(self) -> object:
         return self._reference.edition, self._reference.parts()[Part.ROWS]
 
     def watch(self) -> LoaderWatch | None:
-        return None if self._check is None else self._check.watch()
+        return None if self._check is None or self._is_later_phase else self._check.watch()
 
 
 def _fingerprint_of(data: Sized) -> str | None:

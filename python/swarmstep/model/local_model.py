@@ -48,6 +48,12 @@ class LocalModel:
         memory.make_writable(slot.tensor for slot in self._inventory.slots.values())
         self._averaged = AveragedBuffers(averaged, run)
         self._averaged_places = [(slot.owner, slot.key) for _, slots in averaged for slot in slots]
+        self._state_places = {
+            (id(slot.owner), slot.key)
+            for tensor, slots in averaged
+            for slot in slots
+            if slot.kind == "parameter" or tensor.name in run.listed_buffers
+        } | {(id(slot.owner), slot.key) for _, slot in self._loaded_once if slot.kind == "buffer"}
         self._unshared = UnsharedBuffers({})
         self._base = found.base
         self._compared = [ours for _, ours in self._trained + self._frozen] + found.base
@@ -216,6 +222,10 @@ class LocalModel:
         averaged = {(id(module), key) for module, key in self._averaged_places}
         every = (it for module in self._members.modules for it in slots_of(module))
         return [it for it in every if it.kind == "buffer" or (id(it.owner), it.key) in averaged]
+
+    def listed_state(self) -> list[Slot]:
+        """Those of them that the organiser has listed, under `averaged` or `unshared_buffers`."""
+        return [it for it in self.moving() if (id(it.owner), it.key) in self._state_places]
 
     @property
     def reads_buffers(self) -> bool:

@@ -62,6 +62,11 @@ class DataSet:
         self.waiting: deque[tuple[Batch, int]] = deque()
         """The batches that have been drawn ahead of the loop, each with the number of its request."""
 
+    @property
+    def has_compared_rows(self) -> bool:
+        """Whether its plain data has been found to be the run's."""
+        return self._watch is not None
+
     def ready_for_checks(self) -> AbstractContextManager[None]:
         return self._loader.ready_for_checks()
 

@@ -89,9 +89,7 @@ class Learner:
                 self._feed = Stream(data, self.batch_size, self._collate, loading, optimizer._read_ahead)
             optimizer._begin()
             self._hooks, self._terms = optimizer._local.count_hooks(), optimizer._terms
-            self._agreement = Agreement(
-                optimizer._reference, optimizer.run.fingerprint, isinstance(self._feed, DataSet)
-            )
+            self._agreement = Agreement(optimizer._reference, optimizer.run.fingerprint, self._feed, optimizer._local)
             self._soundness = Soundness(optimizer._local, TIME_PER_TRIAL)
             # A loop may call `minimize` anew for each pass.
             given, passed = (loss, self._collate, self.batch_size, self._hooks, self._terms), optimizer._passed
@@ -151,7 +149,7 @@ class Learner:
                 mean, proof = self._compute(drawn)
                 if mean is not None and (factor := self._agreement.count_factor(optimizer._weight_per_sample)) != 1:
                     mean = mean._replace(count=mean.count * factor)
-                optimizer._reference.note_batch()
+                optimizer._reference.note_batch(not self._agreement.is_outdated)
                 objective.adapt_scale(optimizer._finish(drawn, mean, objective.scale, proof))
             finally:
                 objective.clear()

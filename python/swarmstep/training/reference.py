@@ -16,6 +16,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _NormBase
+from torch.utils._pytree import tree_leaves
 from torch.utils.data import default_collate
 
 from ..errors import LossError
@@ -37,6 +38,8 @@ LATER_EPOCHS, LATER_BATCHES = (10, 300, 10_000), 2
 """A term with a schedule may be off at epoch 0."""
 SKETCH_SUMS = 32
 FEWEST_SAMPLES = 4
+MOST_ROWS_GAP = 0.01
+"""Rounding moves the rows' sketch less than this."""
 MOST_CODEBOOK_VALUES = 1 << 22
 """The organiser has yet to list the frozen parameters that batches change. A larger one is taken to stay as it is."""
 MOST_FROZEN_VALUES = 1 << 24
@@ -74,6 +77,8 @@ class _LaterKeys(TypedDict, total=False):
     """How many the figures are the means of, if the loss has noise."""
     batches_sum: float
     """Of the first batch's values. It shows whether a volunteer's rows are rounded otherwise."""
+    rows: list[float] | None
+    """Only in a trainer's: a sketch of the first batch's rows as its data set gives them, if it can repeat them."""
     is_count_guessed: bool
     later: list[tuple[int, _Figures | None]]
     """For each of `LATER_EPOCHS` that the loss takes, its figures unless they are those of epoch 0."""
@@ -136,9 +141,15 @@ def describe(
     return described
 
 
-def describe_trainers(probe: Probe, examples: Examples, size: int, count_factor: float) -> Reference:
-    """The same, of a trainer's loss that has passed its checks, with its counts times a factor."""
-    return _describe(probe, examples, size, VOLUNTEERS_SEEDS, [], count_factor)
+def describe_trainers(probe: Probe, examples: Examples, size: int, count_factor: float, state: list[Slot]) -> Reference:
+    """The same, of a trainer's loss that has passed its checks, with its counts times a factor.
+
+    The run's `state` is made up too, since it may move later though no batch moves it yet. A mask stays as it is.
+    """
+    also = [it for it in state if it.tensor.dtype != torch.bool and not it.tensor.is_sparse]
+    described = _describe(probe, examples, size, VOLUNTEERS_SEEDS, also, count_factor)
+    described["rows"] = _sketch_of_rows(probe, described["batches"][0])
+    return described
 
 
 def _describe(
@@ -197,7 +208,7 @@ def _figures(probe: Probe, batches: list[list[int]], seeds: int, count_factor: f
         batches=batches,
         figures=[_short(it.mean(0)[: 3 if has_noise else None]) for it in found],
         variances=[_short(it[:, :3].var(0)) for it in found] if has_noise else None,
-        samples=_samples(probe, batches, count_factor) if has_noise else [],
+        samples=_repeated_samples(probe, batches, count_factor) if has_noise else [],
     )
 
 
@@ -226,10 +237,10 @@ def compare_layers(theirs: Reference, ours: setup.Setup, model: nn.Module, whose
             raise setup.other_mode(kind, is_held_here, whose)
 
 
-def compare(theirs: Reference, probe: Probe, terms: Terms, whose: str) -> float | None:
+def compare(theirs: Reference, probe: Probe, terms: Terms, whose: str, has_compared_rows: bool = False) -> float | None:
     """Raises `LossError` if the loss is another. Gives the factor that brings a guessed count to their unit.
 
-    `None`, with a warning, if it cannot be compared.
+    `None`, with a warning, if it cannot be compared. A data set that `has_compared_rows` may make of them what it will.
     """
     slots, made_up = _slots(probe.objective.model), {at for at, _, _ in theirs["weights"]}
     if _layout(slots) != theirs["layout"]:
@@ -246,6 +257,10 @@ def compare(theirs: Reference, probe: Probe, terms: Terms, whose: str) -> float 
     has_others = any(it.tensor.requires_grad and at not in made_up for at, it in enumerate(slots))
     if has_others or _gap(_constants(slots, theirs["weights"]), np.array(theirs["constants"])) > 0.02:
         return _cannot_compare(whose, "that model had other frozen weights or buffers")
+    if has_compared_rows and "rows" in theirs:
+        ours, due = _sketch_of_rows(probe, theirs["batches"][0]), theirs["rows"]
+        if (_gap(np.array(ours), np.array(due)) > MOST_ROWS_GAP) if ours and due else ours != due:
+            return _cannot_compare(whose, "this data set makes something else of the same rows")
     raise LossError(
         f"this is not {whose} loss: on a few rows and made-up weights, {off}. Use the same rows, loss function, "
         "count and collate function, or have the organiser raise `loss_tolerance`"
@@ -275,6 +290,30 @@ def _sum_of_first(probe: Probe, batches: Sequence[Sequence[int]]) -> float:
     return 0.0
 
 
+def _sketch_of_rows(probe: Probe, numbers: Sequence[int]) -> list[float] | None:
+    """`None` if two readings with one seed differ."""
+    sketches = []
+    for _ in range(2):
+        with probe.seeded(0):
+            leaves = tree_leaves(probe.source.fetch(numbers))
+        arrays = [it.copy() for it in leaves if isinstance(it, np.ndarray) and it.dtype.kind in "biuf"]
+        parts = [
+            torch.as_tensor(it) for it in (*arrays, *(it for it in leaves if isinstance(it, Tensor | int | float)))
+        ]
+        flats = [it.detach().to_dense().cpu().reshape(-1).real.double().nan_to_num(0.0, 0.0, 0.0) for it in parts]
+        sketches.append(_short(_sketch(flats)))
+    return sketches[0] if sketches[0] == sketches[1] else None
+
+
+def _repeated_samples(
+    probe: Probe, batches: Sequence[Sequence[int]], count_factor: float
+) -> list[same_noise.Sample | None]:
+    """None at all if any comes out otherwise a second time, as with a generator that the program keeps to itself."""
+    first, again = (_samples(probe, batches, count_factor) for _ in range(2))
+    both = [(one[1:], other[1:]) for one, other in zip(first, again, strict=True) if one and other]
+    return first if all(np.allclose(*it, _EXACT[1], 0.0) for it in both) else [None] * len(first)
+
+
 def _samples(probe: Probe, batches: Sequence[Sequence[int]], count_factor: float) -> list[same_noise.Sample | None]:
     samples = [same_noise.sample(probe, numbers, seed) for seed, numbers in enumerate([*batches, *batches])]
     return [it and (it[0], it[1] * count_factor, it[2]) for it in samples]
@@ -289,6 +328,8 @@ def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: flo
     for at in range(2) if len(pairs) >= FEWEST_SAMPLES else ():
         gaps = [_gap(*it) for it in pairs[:, :, at]]
         if np.median(gaps) > max(_ROUNDED[1], least_tolerance):
+            if not any(_repeated_samples(probe, theirs["batches"], count_factor)):
+                return None
             ours, due = pairs[np.argmax(gaps), :, at]
             return f"a batch's {_FIGURES[at]} is {ours:.5g} with the same noise, and must be {due:.5g}"
     return None
@@ -386,7 +427,7 @@ def _made_up(
         with_gradient = {id(slots[at].tensor) for at in trained}
         for parameter, _ in flags:
             parameter.requires_grad_(id(parameter) in with_gradient)
-        with in_mode(model.modules(), True), at_rest(model), at_epoch(0):
+        with setup.layers_kept(model), in_mode(model.modules(), True), at_rest(model), at_epoch(0):
             yield probe.anew()
     finally:
         for parameter, flag in flags:

@@ -1,6 +1,8 @@
 """What all trainers must have alike, even those with rows of their own: dropout, layers' modes and the count's unit."""
 
-from contextlib import suppress
+import weakref
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from typing import TypedDict
 
 from torch import Tensor, nn
@@ -24,18 +26,70 @@ class Setup(TypedDict):
     count_per_row: float | None
     counts_rows: bool
     """Whether the count is a plain number, and that of the rows. A sum over a mask may be so by chance."""
+    ever_counts_rows: bool
+    """The same, of any one batch. So it is with a count of targets, if most rows have one."""
     is_count_guessed: bool
 
 
+_Settings = dict[nn.Module, tuple[bool, float | None]]
+"""Layers' modes, and their rates of dropout."""
+
+_at_epoch_0: "weakref.WeakKeyDictionary[nn.Module, tuple[bool, float | None]]" = weakref.WeakKeyDictionary()
+"""As the last `measure` found them."""
+
+
 def measure(probe: Probe, examples: Examples, size: int) -> Setup:
-    """After a few calls, since the loss function may set the modes."""
+    """After a few calls at epoch 0, since the loss function may set the modes. What it has set since does not count."""
+    model = probe.objective.model
+    present = _settings(model)
+    first = {layer: _at_epoch_0.get(layer, it) for layer, it in present.items()}
+
+    def after_a_call(settings: _Settings) -> _Settings:
+        with layers_kept(model):
+            _set(settings)
+            with suppress(Void):
+                probe.value(examples.pick(size), new_seed())
+            return _settings(model)
+
+    with ExitStack() as stack:
+        if first != present and after_a_call(first) == after_a_call(present):
+            stack.enter_context(layers_kept(model))
+            _set(first)
+        found = _measure(probe, examples, size)
+        _at_epoch_0.update(_settings(model))
+    return found
+
+
+@contextmanager
+def layers_kept(model: nn.Module) -> Iterator[None]:
+    """Puts back the modes and rates that the function sets while it is told of another epoch."""
+    before = _settings(model)
+    try:
+        yield
+    finally:
+        _set(before)
+
+
+def _settings(model: nn.Module) -> _Settings:
+    return {it: (it.training, it.p if isinstance(it, _DropoutNd) else None) for it in model.modules()}
+
+
+def _set(settings: _Settings) -> None:
+    for layer, (is_training, rate) in settings.items():
+        layer.training = is_training
+        if isinstance(layer, _DropoutNd) and rate is not None:
+            layer.p = rate
+
+
+def _measure(probe: Probe, examples: Examples, size: int) -> Setup:
     counts: list[float] = []
-    counts_rows, objective = True, probe.objective
+    are_rows: list[bool] = []
+    objective = probe.objective
     for _ in range(BATCHES):
         rows = examples.pick(size)
         with at_epoch(0), suppress(Void), probe.batch(new_seed()):
             counts.append(probe.read(mean := objective.forward(probe.collate(rows))).count)
-            counts_rows &= mean is not None and not isinstance(mean.count, Tensor) and mean.count == size
+            are_rows.append(mean is not None and not isinstance(mean.count, Tensor) and mean.count == size)
     return Setup(
         dropouts=dropouts(objective.model),
         modes={
@@ -43,7 +97,8 @@ def measure(probe: Probe, examples: Examples, size: int) -> Setup:
             for kind, layers in layers_with_modes(objective.model).items()
         },
         count_per_row=sum(counts) / size / len(counts) if any(counts) else None,
-        counts_rows=counts_rows,
+        counts_rows=all(are_rows),
+        ever_counts_rows=any(are_rows),
         is_count_guessed=objective.is_count_guessed,
     )
 
@@ -92,6 +147,8 @@ def count_factor(ours: Setup, theirs: Setup, whose: str) -> float:
     """
     own, due = ours["count_per_row"], theirs["count_per_row"]
     if not own or not due or ours["counts_rows"] == theirs["counts_rows"]:
+        return 1.0
+    if all(it.get("ever_counts_rows", it["counts_rows"]) for it in (ours, theirs)):
         return 1.0
     if max(own, due) <= MOST_COUNT_RATIO * min(own, due):
         return 1.0
