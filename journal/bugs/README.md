@@ -275,6 +275,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 2352](wrong-2352-wrapped-model-trains-in-eval-mode.md) | a pretrained model inside a wrapper was trained in `eval()` mode | fixed |
 | [WRONG 2353](wrong-2353-old-checkpoints-buffers.md) | an old checkpoint's averaged tensors replaced the swarm's | fixed |
 | [WRONG 2354](wrong-2354-evaluation-of-rwkv.md) | under local steps, a batch after an evaluation of RWKV lacked the trainer's own weights | fixed |
+| [WRONG 2406](wrong-2406-stranger-counts-before-the-reference-is-sealed.md) | a stranger with another loss counts until the reference is sealed | **open** |
 | [WRONG 2356](wrong-2356-scheduled-terms-never-compared.md) | a term with a schedule was never compared with the run's | fixed |
 | [WRONG 2357](wrong-2357-restore-loads-an-old-state.md) | after Ctrl-C, `restore()` loaded an old state | fixed |
 | [WRONG 2358](wrong-2358-module-never-gets-epoch.md) | a loss that is an `nn.Module` never got `epoch` | fixed |
@@ -526,6 +527,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 2355](late-2355-checksums-read-freed-memory.md) | the check for edits read freed memory once the model was sent to another process | fixed |
 | [LATE 2359](late-2359-sound-programs-end-in-the-checks.md) | four kinds of sound program ended in the checks | fixed |
 | [LATE 2109](late-2109-an-older-state-is-downloaded.md) | after a blackout, peers downloaded an older state than their own disks had | fixed |
+| [LATE 2400](late-2400-the-same-program-was-refused.md) | the first trainer's own program was refused at a later start | fixed |
+| [LATE 2401](late-2401-phases-ended-every-trainer.md) | a program with two phases ended every trainer at the switch | fixed |
+| [LATE 2405](late-2405-newcomer-in-an-unannounced-phase.md) | a newcomer is refused in a phase that no trainer has told the run of | a limit |
 | [LATE 2111](late-2111-the-same-trainer-is-always-late.md) | the same trainer can miss every epoch | **open** |
 
 ## The checks themselves
