@@ -28,7 +28,7 @@ and a rollback goes back to its seal's. An organiser who wants no such risk save
 
 | they differ in | what is done |
 | --- | --- |
-| the epoch at which they join | The function, and `optimizer.epoch`, are told 0, and [a few later epochs](bugs/wrong-2356-scheduled-terms-never-compared.md) |
+| the epoch at which they join | The function, and `optimizer.epoch`, are told 0. [Later epochs were tried](bugs/wrong-2356-scheduled-terms-never-compared.md) |
 | a count that a connector guessed | If the counts of all six batches are in one proportion, the later trainer's is scaled. Two stated counts must agree |
 | float types, or rows that are rounded otherwise | The wider tolerances apply. A sum of the first batch's floats shows the second case |
 | rows of their own | Only the setup is compared. A unit is refused only if one side's count is a plain number of rows, and the other's over twice or under half that |

@@ -137,15 +137,14 @@ def test_each_batchs_loss_is_yielded_and_one_that_is_left_out_counts_for_nothing
 
 def test_a_loss_that_takes_the_epoch_is_given_its_parameters(office):
     _, _, optimizer, _ = begin(office)
-    given, in_checks = set(), set()
+    given = set()
 
     def scheduled(model, batch, epoch):
-        (in_checks if is_experimenting() else given).add((epoch, optimizer.epoch))
+        given.add((epoch, optimizer.epoch))
         return loss(model, batch)
 
     train_to(optimizer, 3, optimizer.minimize(scheduled, DATA, 4))
     assert given == {(0, 0), (1, 1), (2, 2)}
-    assert in_checks - given == {(10, 10), (300, 300), (10_000, 10_000)}
 
 
 @pytest.mark.parametrize("error", [KeyboardInterrupt, torch.OutOfMemoryError])

@@ -9,7 +9,7 @@ import hashlib
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
-from typing import Any, TypedDict, cast
+from typing import Any, TypedDict
 
 import numpy as np
 import torch
@@ -34,8 +34,6 @@ SCANNED_ROWS, SCAN_S = 1 << 16, 20.0
 BATCHES = 6
 ORGANISERS_SEEDS, VOLUNTEERS_SEEDS, SEEDS_TO_SEE_NOISE = 48, 16, 8
 TRIES = 3
-LATER_EPOCHS, LATER_BATCHES = (10, 300, 10_000), 2
-"""A term with a schedule may be off at epoch 0."""
 SKETCH_SUMS = 32
 FEWEST_SAMPLES = 4
 MOST_ROWS_GAP = 0.01
@@ -58,8 +56,6 @@ Array = NDArray[np.float64]
 
 
 class _Figures(TypedDict):
-    """At one epoch."""
-
     batches: list[list[int]]
     figures: list[list[float]]
     """For each batch, the means of `_FIGURES` over the seeds, and then of the gradient's sketch."""
@@ -80,8 +76,6 @@ class _LaterKeys(TypedDict, total=False):
     rows: list[float] | None
     """Only in a trainer's: a sketch of the first batch's rows as its data set gives them, if it can repeat them."""
     is_count_guessed: bool
-    later: list[tuple[int, _Figures | None]]
-    """For each of `LATER_EPOCHS` that the loss takes, its figures unless they are those of epoch 0."""
 
 
 class Reference(_Figures, _LaterKeys):
@@ -169,12 +163,6 @@ def _describe(
                 "on made-up weights no batch has a finite loss and gradient, so volunteers' losses cannot be compared "
                 "with this one: leave `model` and `loss` out of save_fingerprint. Each is then still checked by itself"
             )
-        later = []
-        for epoch, has_changed in _changes_with_epoch(probe, numbers[0], LATER_EPOCHS).items():
-            with at_epoch(epoch):
-                later.append(
-                    (epoch, _figures(probe, numbers[:LATER_BATCHES], seeds, count_factor) if has_changed else None)
-                )
         is_rounded, batches_sum = _is_rounded(probe, numbers), _sum_of_first(probe, numbers)
     return Reference(
         layout=_layout(slots),
@@ -186,7 +174,6 @@ def _describe(
         figures=first["figures"],
         variances=first["variances"],
         samples=first["samples"],
-        later=[(epoch, it) for epoch, it in later if it is None or it["batches"]],
         is_rounded=is_rounded,
         dropouts=setup.dropouts(model),
         held_in_eval=kinds_held,
@@ -212,20 +199,6 @@ def _figures(probe: Probe, batches: list[list[int]], seeds: int, count_factor: f
     )
 
 
-def _changes_with_epoch(probe: Probe, numbers: Sequence[int], epochs: Sequence[int]) -> dict[int, bool]:
-    """For each epoch, whether a batch gives something else than at epoch 0."""
-    rows, seed, readings = probe.source.fetch(numbers), new_seed(), {}
-    for epoch in (0, *epochs):
-        # A schedule may end with the run, and fail beyond that.
-        with at_epoch(epoch), suppress(Exception):
-            readings[epoch] = probe.gradient(rows, seed)
-    first = readings.pop(0, None)
-    return {
-        epoch: first is None or it.total != first.total or distance(it.gradient, first.gradient) > LEAST_NOISE
-        for epoch, it in readings.items()
-    }
-
-
 def compare_layers(theirs: Reference, ours: setup.Setup, model: nn.Module, whose: str) -> None:
     """Raises `LossError` if the fingerprint's model had other dropout rates, or other layers out of training mode."""
     if "setup" in theirs:
@@ -249,7 +222,7 @@ def compare(theirs: Reference, probe: Probe, terms: Terms, whose: str, has_compa
     try:
         with _made_up(probe, slots, theirs["weights"], theirs["trained"]) as made:
             factor = _count_factor(theirs, made)
-            off = _difference(theirs, made, tolerance, factor) or _later_difference(theirs, made, tolerance, factor)
+            off = _difference(theirs, made, tolerance, factor)
     except TooLarge:
         return _cannot_compare(whose, "a pair of rows does not fit the memory")
     if not off:
@@ -335,17 +308,6 @@ def _difference_in_samples(theirs: Reference, probe: Probe, least_tolerance: flo
     return None
 
 
-def _later_difference(theirs: Reference, probe: Probe, least_tolerance: float, count_factor: float) -> str | None:
-    later = dict(theirs.get("later", []))
-    changes = _changes_with_epoch(probe, theirs["batches"][0], list(later)) if later else {}
-    for epoch in (epoch for epoch, has_changed in changes.items() if has_changed or later[epoch]):
-        due = cast(Reference, {**theirs, **(later[epoch] or {})})
-        with at_epoch(epoch):
-            if off := _difference(due, probe, least_tolerance, count_factor):
-                return f"when it is told that the epoch is {epoch}, {off}"
-    return None
-
-
 def _difference(theirs: Reference, probe: Probe, least_tolerance: float, count_factor: float) -> str | None:
     if off := _difference_in_samples(theirs, probe, least_tolerance, count_factor):
         return off
@@ -427,7 +389,7 @@ def _made_up(
         with_gradient = {id(slots[at].tensor) for at in trained}
         for parameter, _ in flags:
             parameter.requires_grad_(id(parameter) in with_gradient)
-        with setup.layers_kept(model), in_mode(model.modules(), True), at_rest(model), at_epoch(0):
+        with in_mode(model.modules(), True), at_rest(model), at_epoch(0):
             yield probe.anew()
     finally:
         for parameter, flag in flags:

@@ -45,7 +45,7 @@ def measure(probe: Probe, examples: Examples, size: int) -> Setup:
     first = {layer: _at_epoch_0.get(layer, it) for layer, it in present.items()}
 
     def after_a_call(settings: _Settings) -> _Settings:
-        with layers_kept(model):
+        with _layers_kept(model):
             _set(settings)
             with suppress(Void):
                 probe.value(examples.pick(size), new_seed())
@@ -53,7 +53,7 @@ def measure(probe: Probe, examples: Examples, size: int) -> Setup:
 
     with ExitStack() as stack:
         if first != present and after_a_call(first) == after_a_call(present):
-            stack.enter_context(layers_kept(model))
+            stack.enter_context(_layers_kept(model))
             _set(first)
         found = _measure(probe, examples, size)
         _at_epoch_0.update(_settings(model))
@@ -61,7 +61,7 @@ def measure(probe: Probe, examples: Examples, size: int) -> Setup:
 
 
 @contextmanager
-def layers_kept(model: nn.Module) -> Iterator[None]:
+def _layers_kept(model: nn.Module) -> Iterator[None]:
     """Puts back the modes and rates that the function sets while it is told of another epoch."""
     before = _settings(model)
     try:
