@@ -276,7 +276,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 2353](wrong-2353-old-checkpoints-buffers.md) | an old checkpoint's averaged tensors replaced the swarm's | fixed |
 | [WRONG 2354](wrong-2354-evaluation-of-rwkv.md) | under local steps, a batch after an evaluation of RWKV lacked the trainer's own weights | fixed |
 | [WRONG 2406](wrong-2406-stranger-counts-before-the-reference-is-sealed.md) | a stranger with another loss counts until the reference is sealed | **open** |
-| [WRONG 2356](wrong-2356-scheduled-terms-never-compared.md) | a term with a schedule was never compared with the run's | fixed |
+| [WRONG 2356](wrong-2356-scheduled-terms-never-compared.md) | a term with a schedule is never compared with the run's | **open** |
 | [WRONG 2357](wrong-2357-restore-loads-an-old-state.md) | after Ctrl-C, `restore()` loaded an old state | fixed |
 | [WRONG 2358](wrong-2358-module-never-gets-epoch.md) | a loss that is an `nn.Module` never got `epoch` | fixed |
 
