@@ -137,7 +137,9 @@ class Agreement:
         try:
             yield
         except LossError as error:
-            if not self._runs.allows_phase(part, self._runs.has_just_trained_with(part), error):
+            # An organiser who puts the loss in the fingerprint has said that there is only one.
+            is_fixed = part == Part.LOSS and self.organisers is not None
+            if is_fixed or not self._runs.allows_phase(part, self._runs.has_just_trained_with(part), error):
                 raise
 
 
