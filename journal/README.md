@@ -84,6 +84,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [reproducible-step](reproducible-step.md) | the same bits on every machine |
 | [minimize](minimize.md) | why the library runs the backward pass, and the experiments that check a loss function |
 | [one-reference](one-reference.md) | how a run with no fingerprint gets one loss, one unit of count and one set of rows |
+| [proving-gradients](proving-gradients.md) | how a trainer tells a large gradient from a fault of its machine |
 | [batch-weights](batch-weights.md) | weighing a batch by its tokens, in seals that keep their old bytes |
 | [clipping](clipping.md) | clipping the epoch's mean, which no owner sees whole |
 | [overshoot](overshoot.md) | shares and trimming, so that quick trainers do not multiply the batch |
