@@ -66,6 +66,40 @@ def test_so_is_one_inside_a_wrapper_after_each_evaluation_but_no_frozen_teacher(
         evaluated.eval()
 
 
+def pretrained():
+    return type("Pretrained", (nn.Sequential,), {"from_pretrained": None})(nn.Linear(4, 4), nn.BatchNorm1d(4)).eval()
+
+
+def test_a_wrappers_own_train_keeps_a_part_in_eval_mode(office):
+    class Wrapper(nn.Sequential):
+        def train(self, mode=True):
+            super().train(mode)
+            self[0].eval()
+            return self
+
+    model = Wrapper(pretrained(), nn.Linear(4, 1))
+    batches = join(office, model, TABLE).minimize(squares, TABLE, 8)
+    for _ in range(2):
+        next(batches)
+        assert model[1].training and not model[0][1].training and not model[0][1].running_mean.any()
+        model.eval()
+
+
+def test_a_teacher_that_is_not_frozen_and_gets_no_gradient_stays_in_eval_mode(office):
+    model = nn.ModuleDict({"student": nn.Linear(4, 4), "teacher": pretrained()})
+
+    def loss(model, batch):
+        with torch.no_grad():
+            target = model.teacher(batch)
+        return (model.student(batch) - target).square().mean(), len(batch)
+
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        batches = join(office, model, TABLE).minimize(loss, TABLE, 8)
+        next(batches), next(batches)
+    assert not model.teacher[1].training and not model.teacher[1].running_mean.any()
+
+
 def test_averaged_tensors_that_came_with_a_checkpoint_are_restored_with_its_parameters(office):
     model = nn.ModuleDict({"online": nn.Linear(4, 1), "target": nn.Linear(4, 1).requires_grad_(False)})
     optimizer, first = join(office, model, TABLE, averaged=["target.*"]), model.target.bias.clone()

@@ -12,6 +12,8 @@ import torch
 from torch import Tensor, nn
 
 from ..errors import LossError
+from .modes import Modes
+from .modes import held_in_eval as held_in_eval
 
 Loss = Callable[..., tuple[Tensor, SupportsFloat] | None]
 """From `model, batch`, and `epoch` if it has such a parameter, to the mean loss and its count, or to `None`."""
@@ -73,7 +75,7 @@ class Objective:
             raise ValueError(f"loss_scale must be at least 1, as 65536 is for float16, and cannot be {loss_scale}")
         self.model, self._loss, self._takes_epoch = model, loss, _takes_epoch(loss)
         self.parameters = dict(model.named_parameters())
-        self._models, self._held_in_eval = _models_in(model), held_in_eval(model)
+        self._modes = Modes(model)
         self.epoch = 0
         self.scale = self._largest_scale = float(loss_scale)
         """What the gradients that `backward` leaves have been multiplied by."""
@@ -92,11 +94,9 @@ class Objective:
         return None if result is None else _checked(result)
 
     def _call(self, batch: Any) -> object:
-        for model in (it for it in self._models if not it.training):
-            # As `from_pretrained` or an evaluation has left it.
-            model.train()
-            for it in self._held_in_eval:
-                it.training = False
+        return self._modes.in_training(lambda: self._call_as_it_is(batch))
+
+    def _call_as_it_is(self, batch: Any) -> object:
         # An evaluation inside the same autocast region would have left casts that no gradient flows through.
         torch.clear_autocast_cache()
         with torch.enable_grad():
@@ -138,29 +138,6 @@ class Objective:
         if has_overflowed or self._batches_at_scale == BATCHES_BEFORE_GROWTH:
             self.scale = max(self.scale / 2, 1.0) if has_overflowed else min(2 * self.scale, self._largest_scale)
             self._batches_at_scale = 0
-
-
-def held_in_eval(model: nn.Module) -> list[nn.Module]:
-    """The layers that are out of training mode on purpose, as the model that has them is not."""
-    left = {layer for it in _models_in(model) if not it.training for layer in it.modules()}
-    return [it for it in model.modules() if not it.training and it not in left]
-
-
-def _models_in(model: nn.Module) -> list[nn.Module]:
-    """Itself, and the models that it wraps: pretrained ones that are trained, and any with all that is trained.
-
-    A new wrapper is in training mode, whatever it holds.
-    """
-
-    def count_trained(module: nn.Module) -> int:
-        return sum(it.requires_grad for it in module.parameters())
-
-    def is_model(part: nn.Module) -> bool:
-        trained = count_trained(part) if part._modules else 0
-        return trained > 0 and (trained == in_all or hasattr(type(part), "from_pretrained"))
-
-    in_all = count_trained(model)
-    return [it for it in model.modules() if it is model or is_model(it)]
 
 
 def _takes_epoch(loss: Loss) -> bool | None:
