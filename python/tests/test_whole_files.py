@@ -66,6 +66,8 @@ def test_once_a_card_or_a_name_says_which_files_are_for_training_only_those_are_
 B = lines("bbb")
 MIXTURES = {
     "sources": {"web/train.jsonl": A, "web/test.jsonl": HELD, "papers/0.jsonl": B},
+    "more": {"train.txt": b"aaa", "train_extra.txt": b"bbb"},
+    "a chapter": {"training/0.txt": b"aaa", "usage/0.txt": b"bbb"},
     "topics": {"dog_training.jsonl": A, "cooking.jsonl": B},
     "manual": {"training.md": b"aaa", "testing.md": b"~~~", "usage.md": b"bbb"},
     "own names": {"a/README.md": card(of_splits(en="0.jsonl")), "a/0.jsonl": A, "b/train.jsonl": B},
@@ -90,6 +92,16 @@ def test_what_is_skipped_is_read_if_it_is_named_too(tmp_path, monkeypatch, words
         (tmp_path / "README.md").write_bytes(card(of_splits(train="train.jsonl")))
     shard.main([".", *words, "--tokenizer=bytes", "--length=2", "--out=.out"])
     assert json.loads((tmp_path / ".out/index.json").read_text())["rows"] == len("aaa\nbbb\n") // 2
+
+
+def test_a_splits_folder_that_is_named_beside_its_data_set_keeps_its_split(tmp_path):
+    files, folders = (
+        {"train/0.jsonl": A, "test/0.jsonl": HELD},
+        [tmp_path / "books" / it for it in ("", "test", "train")],
+    )
+    assert sharded(tmp_path, files) == TRAINING
+    shard.main([*map(str, folders), "--split=train", "--tokenizer=bytes", "--length=2", f"--out={tmp_path}/again"])
+    assert json.loads((tmp_path / "again/index.json").read_text())["rows"] == len("aaa\n") // 2
 
 
 def test_a_clones_subset_is_chosen_as_on_the_hub(tmp_path):

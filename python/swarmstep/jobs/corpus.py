@@ -197,7 +197,7 @@ class _Search:
                 self._found[path] = matches.folder
 
     def _take_folder(self, folder: Path, root: Path | None = None) -> None:
-        if root is None:
+        if root is None and not splits.is_a_splits(folder):
             # If it has been found inside another, it is now a data set of its own.
             self._forget(folder.resolve())
         if not self._is_new(folder):

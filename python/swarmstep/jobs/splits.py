@@ -39,12 +39,16 @@ def of_each(files: list[Path], folder: Path, subset: "Subset | None" = None) -> 
     # dog_training.jsonl says nothing of the files beside it, nor does a name on a shelf of manuals.
     telling = {file: it for file, it in names.items() if it.split == TRAIN and it.pattern in {"", *twins}}
     is_shelf = len(plain - shown.keys() - telling.keys()) > len(shown.keys() | telling.keys())
-    telling = {it: telling[it] for it in telling if not (it in plain and (is_shelf or unpacking.suffix(it) == ".md"))}
-    shown = dict.fromkeys(telling, TRAIN) | shown
+    telling = {file: it for file, it in telling.items() if file not in plain or (not is_shelf and _is_no_chapter(file))}
+    shown = {file: TRAIN for file, it in names.items() if it.split == TRAIN} | shown
     told = {_top(file, folder, it.depth) for file, it in telling.items()}
     if any(on_card.get(file) == TRAIN for file in files):
         told.add(folder)
     return {file: TRAIN for file in files if told.isdisjoint(file.parents)} | shown
+
+
+def _is_no_chapter(file: Path) -> bool:
+    return unpacking.suffix(file) != ".md" and "training" not in map(str.lower, file.parts[-2:-1])
 
 
 def _top(file: Path, folder: Path, depth: int) -> Path:
@@ -53,6 +57,10 @@ def _top(file: Path, folder: Path, depth: int) -> Path:
     while above and above[-1].lower() in _FILLERS:
         above.pop()
     return folder.joinpath(*above)
+
+
+def is_a_splits(folder: Path) -> bool:
+    return _mark([_words(folder.name)]) is not None
 
 
 def is_named_for_training(file: Path) -> bool:
