@@ -58,3 +58,22 @@ fn capped_peers_that_have_the_only_copies_hand_the_saved_state_on() {
     assert!(report.closed_at_s.iter().filter(|&&at_s| at_s > 200.0).count() >= 5, "{report}");
     assert_eq!(report.catch_up_s.count, 5, "{report}");
 }
+
+#[test]
+fn one_friend_with_no_cap_and_a_thin_uplink_neither_sets_the_pace_nor_keeps_a_newcomer_waiting() {
+    // In long epochs that friend can carry the round, and still not the state.
+    for (target, duration_s) in [(120, 300), (4000, 1500)] {
+        let (peer, join_s) = ("samples_per_s = 10, down_mbit = 300, latency_ms = 15", duration_s - 100);
+        let text = format!(
+            "seed = 1
+            duration_s = {duration_s}
+            run = {{ target_samples = {target}, padding_mb = 12, codec = 'fitted', checkpoint_every = 10 }}
+            class = [{{ name = 'capped', count = 4, spare = 1, capped = true, up_mbit = 100, {peer} }},
+                     {{ name = 'friend', count = 1, up_mbit = 1, {peer} }}]
+            event = [{{ at_s = {join_s}, do = 'join', class = 'capped', count = 1 }}]"
+        );
+        let report = play(&Scenario::parse(&text, &[]).unwrap(), &Options::default()).report;
+        assert!(report.passed() && report.epoch_s.p50 < 2.0 * f64::from(target) / 40.0, "{report}");
+        assert!(report.catch_up_s.count == 1 && report.catch_up_s.max < 30.0, "{report}");
+    }
+}

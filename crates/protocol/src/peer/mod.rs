@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use swarmstep_tensor::Format;
+use swarmstep_tensor::{Format, Stage};
 
 use self::absent_voters::AbsentVoters;
 use self::backfill::Filling;
@@ -437,7 +437,10 @@ impl Peer {
         if self.round.is_none() {
             self.follow_course();
         }
-        let has_relief = |round: &Round| round.plan.has_uncapped_server(round.plan.home_of(self.cx.me.id));
+        let has_relief = |Round { plan, .. }: &Round| {
+            let (bytes, open) = (self.cx.charter.bytes(Stage::Update), self.training.open_times.usual());
+            plan.can_spare_capped(plan.home_of(self.cx.me.id), self.uplink.advertised(), bytes, open)
+        };
         self.cx.is_spared =
             self.cx.is_capped && self.cx.charter.speaks_3003() && self.round.as_ref().is_some_and(has_relief);
         self.pass_amendments_on();

@@ -233,10 +233,25 @@ impl Plan {
         self.info(seat).is_server() || self.is_hub(seat)
     }
 
-    /// Whether this group has a server with no monthly cap.
-    pub(crate) fn has_uncapped_server(&self, group: u32) -> bool {
-        let mut members = self.groups[group as usize].seats.iter().map(|&seat| self.info(seat));
-        members.any(|info| info.is_server() && !info.is_capped)
+    /// Whether a group's servers with no monthly cap can do without the others, of whom one has this `uplink`.
+    ///
+    /// They can if they have half as much uplink, or give each member `update_bytes` in half the time that an epoch is `open`.
+    /// No more than half, since an epoch that waits for them is open for longer.
+    pub(crate) fn can_spare_capped(
+        &self,
+        group: u32,
+        uplink: BytesPerSecond,
+        update_bytes: u64,
+        open: Duration,
+    ) -> bool {
+        let seats = &self.groups[group as usize].seats;
+        let servers = || seats.iter().map(|&seat| self.info(seat)).filter(|info| info.is_server());
+        let capped = servers().filter(|info| info.is_capped).count().max(1) as u64;
+        let uncapped = servers().filter(|info| !info.is_capped).map(|info| u64::from(info.uplink.0));
+        uncapped.reduce(|sum, next| sum + next).is_some_and(|bytes_per_s| {
+            2 * bytes_per_s >= capped * u64::from(uplink.0)
+                || bytes_per_s as f64 * open.as_secs_f64() >= (2 * seats.len() as u64 * update_bytes) as f64
+        })
     }
 
     /// The least uplink that counts as strong in a group: half of the best that all its members can reach.

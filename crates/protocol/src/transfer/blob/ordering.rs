@@ -12,6 +12,7 @@ use crate::transfer::Claim;
 use crate::transfer::catch_up_share::SCARCE;
 use crate::types::ids::{BytesPerSecond, PeerId};
 use crate::types::time::ms;
+use crate::types::timing::CATCH_UP_TIME;
 use crate::wire::message::{Message, Request, Urgency};
 
 /// What a decider may order from each before it has seen any delivered: so many chunks, and so much of its uplink's time.
@@ -108,13 +109,20 @@ impl Blob {
         !self.restraint.insists(cx, starved, self.count as f64 / self.chunks.len() as f64)
     }
 
-    /// The same for donors with a monthly cap. They are asked only if no other has anything, or sends it.
+    /// The same for donors with a monthly cap. They are asked only if no other has anything, or sends it, or if the
+    /// others' uplinks cannot bring a straggler all of it in the time of promise 4.
     fn spares_capped(&mut self, cx: &Context) -> bool {
         let is_capped = |neighbour: &Neighbour| neighbour.uplink == BytesPerSecond::LAST_RESORT;
         if !self.neighbours.values().any(is_capped) {
             return false;
         }
-        let has_other = self.has_source(|other| !is_capped(other) && other.shunned_until <= cx.now);
+        let is_other = |other: &Neighbour| !is_capped(other) && other.shunned_until <= cx.now;
+        let others =
+            self.neighbours.values().filter(|it| is_other(it) && it.has.as_ref().is_some_and(|has| has.count() > 0));
+        let uplinks = others.map(|other| if other.uplink.0 > 0 { other.uplink } else { BytesPerSecond::ASSUMED });
+        let bytes = if self.is_state { cx.charter.state_bytes() } else { cx.charter.bytes(Stage::Update) };
+        let are_enough = !self.catching_up || uplinks.map(|it| it.bytes_in(CATCH_UP_TIME)).sum::<u64>() >= bytes;
+        let has_other = are_enough && self.has_source(is_other);
         !self.capped_restraint.is_starved_out(cx, !has_other || cx.since(self.progress_at) > STARVED_AFTER)
     }
 
