@@ -37,6 +37,7 @@ mod short_uplinks;
 mod slow_links;
 mod sole_server;
 mod stalls;
+mod stragglers;
 mod succession;
 mod two_histories;
 mod unanchored;

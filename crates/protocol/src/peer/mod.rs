@@ -301,7 +301,7 @@ impl Peer {
         for peer in self.cx.begin_tick() {
             self.on_lost(peer);
         }
-        self.uplink.advance(self.cx.now);
+        self.uplink.advance(&mut self.cx);
         // Mostly on its group's word, since a peer that is merely cut off from some looks much the same to itself.
         self.round.iter_mut().for_each(|round| round.has_collapsed |= self.uplink.has_collapsed(&self.cx));
         let evicted = self.round.as_ref().is_some_and(Round::is_evicted);

@@ -82,6 +82,7 @@ impl Replica {
         let base = self.position().filter(|_| self.target.is_none() || self.is_ready()).or(self.target.as_ref());
         let mut needed = Vec::new();
         let since = base.and_then(|base| self.chain.after(base.hash())).unwrap_or_default();
+        exchange.replayed_bytes = self.target.is_none().then_some(since.len().max(1) as u64 * update_bytes);
         // The updates are of no use without the state, so that goes first for as long as their donors will keep them.
         let is_state_first = !cx.one_state && !self.is_ready() && since.len() <= kept_updates;
         let target = self.target.as_ref().filter(|_| self.carry.is_none());

@@ -1,15 +1,17 @@
 //! How an uplink is shared between the round and peers that are catching up with a large state, in a run whose
 //! owners step.
 //!
-//! They have a share of it whatever the round needs, since a home's downlink cannot make up later for a pause. Each asker
-//! [claims](claim) what it needs for the time of promise 4, as a part of all its donors' uplinks, and a donor adds the
-//! claims up. So many donors each give little, and few give nearly all. journal/late-uploads-and-late-seals.md has the
-//! measurements.
+//! A download that can end in the time of promise 4 has its share whatever the round needs, since a home's downlink cannot
+//! make up later for a pause. Each asker [claims](claim) what it needs, as a part of all its donors' uplinks, and a donor adds
+//! the claims up. So many donors each give little, and few give nearly all. Downloads that [cannot end in that
+//! time](within_reach) leave the round half of every uplink, and all of a weak one that is uploading. journal/late-uploads-and-late-seals.md and
+//! journal/sharing-an-uplink.md have the measurements.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::types::ids::BytesPerSecond;
-use crate::types::time::Time;
+use crate::types::time::{Time, ms};
 use crate::types::timing::{CATCH_UP_TIME, SILENCE};
 
 /// The least and the most that they get, in thousandths.
@@ -21,11 +23,16 @@ const LEAST_DONE: f64 = 0.05;
 /// Neither side saves up more than this while the other has nothing to send.
 const MAX_OWED_BYTES: f64 = 2e6;
 
-/// An asker claims so many times the share that would just bring the state in time: at first, and once it is late. More
-/// would not help one whose own link is the limit.
+/// An asker claims so many times the share that would just bring the state in time: at first, and once it is late.
 const OVER_NEED: (f64, f64) = (1.25, 4.0);
 /// The claim of an asker that needs all that its donors can give.
 pub(super) const SCARCE: u32 = SHARES.1;
+/// The claim of one that cannot be in time, and what all such get together. The round keeps at least half its pace.
+const UNHURRIED: u32 = 1;
+const UNHURRIED_SHARE: u32 = 500;
+/// A download shows its pace in this long, and that is remembered for a few epochs.
+const PACE_TRIAL: Duration = ms(5000);
+const PACE_MEMORY: Duration = ms(30_000);
 
 /// The thousandths of each donor's uplink to ask for, after so long and with this part of the state still `missing`, if
 /// the donors' uplinks together need `one_copy` for all of it.
@@ -35,6 +42,68 @@ pub(super) fn claim(after: Duration, missing: f64, one_copy: Duration) -> u32 {
     let late = takes.saturating_sub(allowed).div_duration_f64(2 * SILENCE).min(1.0);
     let over_need = OVER_NEED.0 + (OVER_NEED.1 - OVER_NEED.0) * late;
     ((1000.0 * over_need * one_copy.div_duration_f64(allowed)) as u32).min(SCARCE)
+}
+
+/// Cuts a `claim` down to what its asker can use, whose download of so many `bytes` is of this `age` and has shown this `pace`.
+///
+/// A pace that donors set may double once other askers have the state and serve it too. So for its first minute such a
+/// download is allowed two. So is one that takes all of a scarce `supply`, since the promise counts from the last arrival.
+pub(super) fn within_reach(claim: u32, bytes: u64, (pace, age): (Pace, Duration), supply: &Supply) -> u32 {
+    let (takes, one_copy) = (pace.speed.time_for(bytes).max(ms(1)), supply.time_for(bytes));
+    let may_gain = pace.is_donors && age < CATCH_UP_TIME;
+    if takes > 2 * CATCH_UP_TIME || !may_gain && takes > one_copy.max(CATCH_UP_TIME).mul_f64(OVER_NEED.0) {
+        UNHURRIED
+    } else if pace.is_donors {
+        claim
+    } else {
+        claim.min((1000.0 * OVER_NEED.0 * one_copy.div_duration_f64(takes)) as u32)
+    }
+}
+
+/// The thousandths of an uplink that go to askers with these `claims`, ahead of the round.
+pub(super) fn total(claims: impl Iterator<Item = u32> + Clone) -> u32 {
+    let least = if claims.clone().any(|claim| claim == UNHURRIED) { UNHURRIED_SHARE } else { 0 };
+    claims.sum::<u32>().max(least)
+}
+
+/// How fast an asker's chunks have come.
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    pub speed: BytesPerSecond,
+    /// Whether its donors were the limit, and not its own link.
+    pub is_donors: bool,
+}
+
+/// The best pace of late. The round gives way at times even to an asker that is in no hurry, so that shows what it could have.
+#[derive(Default)]
+pub(super) struct BestPace {
+    /// When the first chunk came after a pause.
+    began: Time,
+    /// Each pace that none since has reached, the oldest first.
+    best: VecDeque<(Time, Pace)>,
+}
+
+impl BestPace {
+    /// To be called when a chunk has come.
+    pub fn note(&mut self, now: Time, pace: Pace) {
+        if self.last_at(now).is_none() {
+            *self = Self { began: now, best: VecDeque::new() };
+        }
+        while self.best.pop_back_if(|(_, earlier)| earlier.speed <= pace.speed).is_some() {}
+        while self.best.pop_front_if(|(at, _)| now - *at > PACE_MEMORY).is_some() {}
+        self.best.push_back((now, pace));
+    }
+
+    /// That pace and the download's age, once it has had the time to show one.
+    pub fn shown(&self, now: Time) -> Option<(Pace, Duration)> {
+        let has_shown = self.last_at(now)? - self.began >= PACE_TRIAL;
+        has_shown.then(|| (self.best[0].1, now - self.began))
+    }
+
+    /// When the last chunk came, unless the download has ended or been cut off since.
+    fn last_at(&self, now: Time) -> Option<Time> {
+        self.best.back().map(|&(at, _)| at).filter(|&at| now - at < PACE_MEMORY / 2)
+    }
 }
 
 /// The uplinks from which an asker can have what it lacks. It has to find them anew at each seal, so it goes by the most
@@ -106,13 +175,54 @@ impl CatchUpShare {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::time::ms;
 
     #[test]
     fn an_asker_claims_more_the_further_it_is_behind_the_minute_but_no_more_than_it_can_use() {
         let claims = [(5, 1.0), (28, 0.5), (30, 0.5), (7, 0.95), (600, 0.9)];
         let claim = |(after_s, missing): (u64, f64)| claim(ms(1000 * after_s), missing, ms(5100)).next_multiple_of(5);
         assert_eq!(claims.map(claim), [125, 125, 265, 400, 400]);
+    }
+
+    /// What is left of the greatest claim for 1,200 MB, at so many MB a second from donors that have so many.
+    fn reached(pace_mb: u32, is_donors: bool, supply_mb: u32, age_s: u64) -> u32 {
+        let mut supply = Supply::default();
+        supply.note(Time::default(), [BytesPerSecond(supply_mb * 1_000_000)].into_iter());
+        let pace = Pace { speed: BytesPerSecond(pace_mb * 1_000_000), is_donors };
+        within_reach(SCARCE, 1_200_000_000, (pace, ms(1000 * age_s)), &supply)
+    }
+
+    #[test]
+    fn an_asker_claims_little_more_than_its_link_carries_and_is_in_no_hurry_if_that_cannot_meet_the_minute() {
+        assert_eq!([50, 25].map(|pace_mb| reached(pace_mb, false, 250, 10).next_multiple_of(5)), [250, 125]);
+        assert_eq!([15, 5].map(|pace_mb| reached(pace_mb, false, 250, 10)), [UNHURRIED; 2]);
+    }
+
+    #[test]
+    fn one_of_a_crowd_is_allowed_two_minutes_until_its_first_is_over() {
+        let claims = [(12, 59), (12, 61), (8, 10)].map(|(pace_mb, age_s)| reached(pace_mb, true, 250, age_s));
+        assert_eq!(claims, [SCARCE, UNHURRIED, UNHURRIED]);
+    }
+
+    #[test]
+    fn one_that_takes_all_that_its_donors_have_may_need_two_minutes_and_no_more() {
+        assert_eq!([12, 8].map(|mb| reached(mb, true, mb, 90)), [SCARCE, UNHURRIED]);
+    }
+
+    #[test]
+    fn however_many_are_in_no_hurry_the_round_keeps_half() {
+        let totals = [vec![UNHURRIED; 200], vec![UNHURRIED, 700], vec![0, 100]].map(|it| total(it.into_iter()));
+        assert_eq!(totals, [500, 701, 100]);
+    }
+
+    #[test]
+    fn a_pace_is_the_best_of_late_and_is_shown_anew_after_a_pause() {
+        let mut pace = BestPace::default();
+        let shown = [(0, 9), (4, 5), (6, 3), (20, 1), (32, 2), (50, 1), (56, 1)].map(|(at_s, bytes_per_s)| {
+            let now = Time(ms(1000 * at_s));
+            pace.note(now, Pace { speed: BytesPerSecond(bytes_per_s), is_donors: false });
+            pace.shown(now).map(|(best, _)| best.speed.0)
+        });
+        assert_eq!(shown, [None, None, Some(9), Some(9), Some(5), None, Some(1)]);
     }
 
     #[test]

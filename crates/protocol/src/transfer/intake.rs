@@ -3,6 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use super::catch_up_share::Pace;
 use crate::types::ids::{BytesPerSecond, PeerId};
 use crate::types::time::Time;
 use crate::types::timing::{HEARTBEAT, SILENCE};
@@ -55,22 +56,32 @@ impl Intake {
         self.arrivals.len() - self.arrivals.partition_point(|arrival| now - arrival.at > time)
     }
 
-    /// Why this peer is behind, with so many chunks `on_order`, where an epoch brings `update_bytes` and has lasted `age`.
-    ///
+    /// How fast chunks came in the last [`WINDOW`], with so many `on_order` now.
+    pub fn pace(&self, now: Time, on_order: usize) -> Pace {
+        let recent = self.arrivals.iter().rev().take(self.arrivals_in(now, WINDOW));
+        let speed = recent.map(|arrival| arrival.bytes).sum::<u64>() as f64 / WINDOW.as_secs_f64();
+        Pace { speed: BytesPerSecond(speed as u32), is_donors: self.is_often_refused(now, on_order) }
+    }
+
     /// A peer whose own link is the limit always has its fill on order, so it orders seldom and is seldom refused.
+    fn is_often_refused(&self, now: Time, on_order: usize) -> bool {
+        let refusals = self.refusals.len() - self.refusals.partition_point(|&at| now - at > WINDOW);
+        refusals > on_order + self.arrivals_in(now, WINDOW) / ARRIVALS_PER_REFUSAL
+    }
+
+    /// Why this peer is behind, with so many chunks `on_order`, where an epoch brings `update_bytes` and has lasted `age`.
     pub fn lag(&self, now: Time, on_order: usize, update_bytes: u64, age: Duration, uplink: BytesPerSecond) -> Lag {
         // The answer stands until the next check-in. No more than an update an epoch is there to be fetched, so by the
         // age alone a peer that trails at a steady distance would be slow in every check-in before the seal.
         let epoch = age + HEARTBEAT;
         let arrivals = self.arrivals_in(now, WINDOW);
-        let refusals = self.refusals.len() - self.refusals.partition_point(|&at| now - at > WINDOW);
         let recent = self.arrivals.iter().rev().take(arrivals);
         let is_enough = |bytes: u64, time| bytes as f64 * epoch.div_duration_f64(time) >= update_bytes as f64;
         // Where round trips are long, chunks come in bursts. One connection's come one after the other, so the gaps
         // between them show what the link can carry.
         let pairs = recent.clone().zip(recent.clone().skip(1)).filter(|(later, earlier)| later.from == earlier.from);
         let quick = pairs.filter(|(later, earlier)| is_enough(later.bytes, later.at - earlier.at));
-        if refusals > on_order + arrivals / ARRIVALS_PER_REFUSAL || drains_donors(recent.clone(), uplink) {
+        if self.is_often_refused(now, on_order) || drains_donors(recent.clone(), uplink) {
             Lag::Starved
         } else if is_enough(recent.map(|arrival| arrival.bytes).sum(), WINDOW) || 2 * quick.count() > arrivals {
             Lag::Gaining

@@ -231,3 +231,17 @@ fn a_link_whose_chunks_do_not_arrive_is_not_drained_though_they_have_had_the_tim
     };
     assert_eq!([4, 30].map(is_drained), [true, false]);
 }
+
+/// Sends the chunk to a peer that is catching up.
+fn send_to_straggler(uplink: &mut Uplink, cx: &mut Context, to: Contact, _: Label, chunk: Payload) {
+    uplink.send_to_anyone(cx, to, Label::Piece { root: chunk.hash(), index: 0, catching_up: true }, chunk);
+}
+
+#[test]
+fn stragglers_that_keep_a_link_waiting_never_have_it_taken_for_clogged() {
+    let hung_up = [Uplink::send_to_anyone, send_to_straggler].map(|send: Send| {
+        let (cx, mut uplink, _) = sending_to(12, send);
+        uplink.unclog(&cx).len()
+    });
+    assert_eq!(hung_up, [12, 0]);
+}

@@ -2,6 +2,9 @@
 //!
 //! Bulk data would otherwise fill the router's queue and starve the heartbeats. It also means that what is sent next
 //! is chosen late, so that an urgent chunk never waits behind a long queue.
+//!
+//! A straggler keeps seconds of its downlink on order, so its chunks are acknowledged late however good this link is. On a
+//! fast link they hold the window only until they must have left. Their delay is never held against this link.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -36,6 +39,9 @@ const MEASURE_FOR: Duration = ms(1500);
 const OVERDUE: Duration = ms(60_000);
 /// Chunks that are sent at this share of the link's speed build no queue.
 const UNQUEUED_SHARE: f64 = 0.9;
+/// Stragglers' chunks leave the window by the clock only on a link that sends so many in its time. A thinner one has no room
+/// for an error in its speed.
+const PACED_CHUNKS: u128 = 3;
 
 /// When so many receivers are very late, and none is prompt, the cause is taken to be this peer's own link.
 const WITNESSES: usize = 3;
@@ -59,7 +65,7 @@ struct Flight {
     ticket: Ticket,
     label: Label,
     bytes: u64,
-    /// What it takes of the window: as much as a full chunk of its kind.
+    /// What it takes of the window: as much as a full chunk of its kind, or nothing once a straggler's has left.
     room_bytes: u64,
     sent: Time,
     /// [`Uplink::acked_bytes`] then.
@@ -68,6 +74,17 @@ struct Flight {
     load: usize,
     /// Whether its receiver is taken to have a good downlink, so that a delay says something of this link.
     telling: bool,
+}
+
+impl Flight {
+    /// Whether its delay may say something of this link, if many are delayed.
+    fn may_tell(&self) -> bool {
+        !is_for_straggler(self.label)
+    }
+}
+
+fn is_for_straggler(label: Label) -> bool {
+    matches!(label, Label::Piece { catching_up: true, .. })
 }
 
 /// The chunks that one receiver has yet to acknowledge.
@@ -108,6 +125,8 @@ pub(crate) struct Uplink {
     pub left_out: bool,
     /// When all that has been sent will have left, at the [`UNQUEUED_SHARE`] of the link's speed.
     drained_at: Time,
+    /// The same for each chunk of a large model that a straggler has been sent, with its receiver and its ticket.
+    leaving: BTreeSet<(Time, PeerId, u64)>,
 }
 
 impl Uplink {
@@ -132,8 +151,19 @@ impl Uplink {
     }
 
     /// To be called on every tick.
-    pub fn advance(&mut self, now: Time) {
-        self.catch_up.advance(now, self.speed());
+    pub fn advance(&mut self, cx: &mut Context) {
+        self.catch_up.advance(cx.now, self.speed());
+        while let Some(&(at, to, ticket)) = self.leaving.first() {
+            if at > cx.now {
+                return cx.wake_by(at);
+            }
+            self.leaving.pop_first();
+            if let Some(flights) = self.flights.get_mut(&to)
+                && let Some(flight) = flights.list.iter_mut().find(|flight| flight.ticket == Ticket(ticket))
+            {
+                flights.room_bytes -= std::mem::take(&mut flight.room_bytes);
+            }
+        }
     }
 
     /// Notes a part that another peer has sent to this one.
@@ -151,7 +181,8 @@ impl Uplink {
     fn is_blocked(&self, cx: &Context) -> bool {
         let is_choked = || {
             self.is_choked(cx, |flight| flight.telling)
-                || self.is_choked(cx, |_| true) && self.kept_waiting(cx, self.expected(cx), |_| true) >= 3 * WITNESSES
+                || self.is_choked(cx, Flight::may_tell)
+                    && self.kept_waiting(cx, self.expected(cx), Flight::may_tell) >= 3 * WITNESSES
         };
         cx.is_heavy() && self.flights.len() >= WITNESSES && !self.capacity.is_taking_well(cx) && is_choked()
     }
@@ -165,8 +196,8 @@ impl Uplink {
     /// If the link is choked, takes it for as slow as was promised, and gives the receivers to hang up on. What is
     /// queued for them would hold up every message for as long as it takes to leave.
     pub fn unclog(&mut self, cx: &Context) -> Vec<PeerId> {
-        // The link is under suspicion already, so any receiver's delay is evidence.
-        if !self.is_choked(cx, |_| true) {
+        // The link is under suspicion already, so any delay but a straggler's is evidence.
+        if !self.is_choked(cx, Flight::may_tell) {
             return Vec::new();
         }
         self.speed.collapse(cx.now - ms(1000), cx.now, (self.advertised().0 / CHOKED).into());
@@ -366,11 +397,18 @@ impl Uplink {
                 self.spell = (cx.now, 0);
             }
             self.spell.1 += bytes;
-            self.catch_up.sent(bytes, matches!(label, Label::Piece { catching_up: true, .. }));
+            self.catch_up.sent(bytes, is_for_straggler(label));
             let takes = if self.speed().0 > 0 { self.speed().time_for(bytes) } else { Duration::ZERO };
             // What is sent with a full window goes at the link's whole speed.
             self.drained_at =
                 (self.drained_at.max(cx.now) + takes.div_f64(UNQUEUED_SHARE)).min(cx.now + takes + self.window_time());
+            if is_for_straggler(label)
+                && cx.is_heavy()
+                && (1..=WINDOW_TIME.as_micros() / PACED_CHUNKS).contains(&takes.as_micros())
+            {
+                self.leaving.insert((self.drained_at, to.id, ticket.0));
+                cx.wake_by(self.drained_at);
+            }
         }
         if let Label::Part(Part { level: Level::Group, input, .. }) = label {
             self.uploads.sent(cx.now, input);
@@ -425,8 +463,9 @@ impl Uplink {
             if cx.is_behind() && self.speed().0 > 0 {
                 // It would time its own processor.
                 self.speed.interrupt();
-            } else if flight.sent >= self.spell.0 {
-                // A chunk that had stalled since an earlier spell was not carried in this one's time.
+            } else if flight.sent >= self.spell.0 && (flight.room_bytes > 0 || took <= self.window_time()) {
+                // A chunk that had stalled since an earlier spell was not carried in this one's time. Nor were those that had
+                // long left for stragglers, whose answers may all come at once.
                 self.speed.allow_for(cx.now, cx.inbound_head_of_line(from).min(took));
                 self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
             }
@@ -463,7 +502,9 @@ impl Uplink {
         // Room in the window proves nothing if the estimate is too high. One slow receiver says nothing of this link
         // either, but when none of several is prompt, this link is the likelier cause. Not so while their answers
         // may be waiting behind their own chunks.
-        let is_unexcused = |(peer, it): &(&PeerId, &Flights)| cx.now - it.oldest >= cx.inbound_head_of_line(**peer);
+        let is_unexcused = |(peer, it): &(&PeerId, &Flights)| {
+            it.list[0].may_tell() && cx.now - it.oldest >= cx.inbound_head_of_line(**peer)
+        };
         let queueing = cx.now - self.prompt_at.max(self.spell.0) > 2 * self.prompt_time(cx)
             && self.flights.iter().filter(is_unexcused).nth(1).is_some();
         self.breadth.had_slack();

@@ -17,6 +17,8 @@ use crate::wire::message::{Have, Message};
 const MAX_NEIGHBOURS: usize = 512;
 /// A peer that is catching up takes hints until it has this many neighbours.
 const ENOUGH_NEIGHBOURS: usize = 14;
+/// For a large state its mates alone are more than that, and those who have just caught up are in no roster yet.
+const ENOUGH_NEIGHBOURS_OF_LARGE: usize = 96;
 const HINTS: usize = 3;
 /// The most chunks on order from one neighbour, at first and ever.
 const FIRST_ALLOWANCE: usize = 2;
@@ -82,8 +84,9 @@ impl Blob {
         }
         (neighbour.has, neighbour.uplink, neighbour.catching_up) = (Some(have.chunks), have.uplink, have.catching_up);
         neighbour.is_stranger = !cx.trusts(from);
+        let enough = if cx.one_state && self.is_state { ENOUGH_NEIGHBOURS_OF_LARGE } else { ENOUGH_NEIGHBOURS };
         for other in have.others.into_iter().take(HINTS) {
-            if self.whole.is_none() && self.neighbours.len() < ENOUGH_NEIGHBOURS {
+            if self.whole.is_none() && self.neighbours.len() < enough {
                 self.introduce(cx, other);
             }
         }

@@ -95,7 +95,7 @@ impl Exchange {
 
     /// Orders as much as the downlink has lately carried.
     fn order(&mut self, cx: &mut Context, uplink: &Uplink) {
-        let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
+        let on_order = self.on_order();
         // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
         let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
         let missing = self.kept.iter().filter_map(|root| self.blobs.get(root)).filter(|blob| blob.whole.is_none());
@@ -131,6 +131,9 @@ impl Exchange {
     fn share_to_claim(&self, cx: &Context, uplink: &Uplink) -> u32 {
         let one_copy = self.supply.time_for(cx.charter.state_bytes());
         let share = catch_up_share::claim(self.arrears.age(cx), self.missing_of_state(cx), one_copy);
+        let bytes = self.replayed_bytes.unwrap_or(cx.charter.state_bytes());
+        let cut = |pace| catch_up_share::within_reach(share, bytes, pace, &self.supply);
+        let share = self.pace.shown(cx.now).map_or(share, cut);
         share + u32::from(share == catch_up_share::SCARCE && self.supply.is_outdone_by(uplink.speed()))
     }
 
@@ -210,6 +213,9 @@ impl Exchange {
             cx.wake_soon();
         }
         blob.tell(cx, uplink.advertised());
+        if blob.catching_up && self.is_behind && cx.one_state {
+            self.pace.note(cx.now, self.intake.pace(cx.now, self.on_order()));
+        }
         self.order(cx, uplink);
     }
 }

@@ -20,7 +20,7 @@ use self::preview::Preview;
 use self::serving::Order;
 use super::blob::Blob;
 use super::catch_up_quota::{Arrears, CatchUpQuota};
-use super::catch_up_share::Supply;
+use super::catch_up_share::{BestPace, Supply};
 use super::download::Download;
 use super::intake::Intake;
 use super::priority::Claim;
@@ -53,11 +53,14 @@ pub(crate) struct Exchange {
     /// download also needs every update, and shared evenly, their uplinks would go on those and finish none.
     headway: u32,
     supply: Supply,
+    pace: BestPace,
     quota: CatchUpQuota,
     arrears: Arrears,
     served_state_at: Option<Time>,
     /// Whether this peer is more than an epoch behind. If not, a state that it fetches is only a copy of a checkpoint.
     pub is_behind: bool,
+    /// The bytes of the updates that it lacks, if it fetches those and no state.
+    pub replayed_bytes: Option<u64>,
     /// What waits for the updates that this peer fetches.
     pub claim: Claim,
     /// How long the last update would have taken at the pace of its second half, when nobody else was in the way.
@@ -256,8 +259,11 @@ impl Exchange {
 
     /// Why this peer is behind, if it is, in a round that has lasted for `epoch`.
     pub fn lag(&self, cx: &Context, age: Duration, uplink: BytesPerSecond) -> Lag {
-        let on_order = self.blobs.values().map(Blob::on_order).sum();
-        self.intake.lag(cx.now, on_order, cx.charter.bytes(Stage::Update), age, uplink)
+        self.intake.lag(cx.now, self.on_order(), cx.charter.bytes(Stage::Update), age, uplink)
+    }
+
+    fn on_order(&self) -> usize {
+        self.blobs.values().map(Blob::on_order).sum()
     }
 
     /// Whether something that it wants has been [stalled](Self::stalled_for) for this long.

@@ -10,7 +10,7 @@ use super::Exchange;
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
 use crate::transfer::blob::Blob;
-use crate::transfer::catch_up_share::SCARCE;
+use crate::transfer::catch_up_share::{self, SCARCE};
 use crate::types::ids::PeerId;
 use crate::types::time::{Time, ms};
 use crate::wire::message::{Label, Message, Request, Urgency};
@@ -167,10 +167,10 @@ impl Exchange {
         let orders = self.queues[1].iter().filter(|_| cx.one_state && steps_go_first(cx));
         let claims = BTreeMap::from_iter(orders.map(|order| (order.from, order.worth.min(SCARCE))));
         // Anybody can be a stranger, and claim to be behind for good.
-        let trusted = claims.iter().filter(|&(&asker, _)| cx.trusts(asker)).map(|(_, claim)| claim);
+        let trusted = claims.iter().filter(|&(&asker, _)| cx.trusts(asker)).map(|(_, &claim)| claim);
         !claims.is_empty()
             && (claims.values().sum::<u32>() >= SCARCE / 2 || !is_tight())
-            && uplink.owes_catch_up(trusted.sum())
+            && uplink.owes_catch_up(catch_up_share::total(trusted))
     }
 
     /// Sends one chunk of that. Members' steps go first, or each donor would have the next state later.
