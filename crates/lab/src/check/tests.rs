@@ -6,6 +6,7 @@ mod excuses;
 mod first_answers;
 mod history;
 mod hosts;
+mod progress;
 mod strangers;
 mod warrants;
 
