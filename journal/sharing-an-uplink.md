@@ -39,7 +39,8 @@ Simulated, seed 1, one run each. The cells have the longest epoch and the slowes
 ## What failed, and wrong guesses
 
 - **Giving the late only what the round leaves** broke promise 4 for seven of the eight middling. The round plans its uploads to fill the links, so it leaves less than we guessed.
-- **Judging by the pace alone** took cable in a crowd for hopeless. With 25 joining 100 it broke promise 4 ten times, and with 20 of 100 wiped once. So an asker notes who set its pace.
+- **Judging by the pace alone** took cable in a crowd for hopeless. With 25 joining 100 the last on cable needed 82 s, and with 20 of 100 wiped 60 s. So an asker notes who set its pace.
+  We took that crowd's ten violations for new, but the code before has ten on that seed too, and no epoch in 70 s. The chosen rule has seven, and an epoch of 67 s.
 - **The clock on every link** was best in the simulator, and wrong on real peers. `scenarios/links/thin-crowd.toml` then had three owners replaced as collapsed and an epoch of 32 s. With no clock it had none, and 21 s.
   We guess that late answers, coming all at once, raised a thin link's measured speed. That was not traced. Such answers no longer measure the link, and thin links have no clock.
 - **The clock with AdamW,** whose updates are large, made the longest epoch 57 s, where it was 48 before and 40 without. It is used only where owners step.
@@ -50,6 +51,8 @@ Simulated, seed 1, one run each. The cells have the longest epoch and the slowes
 
 - On real peers the chosen rule still had one owner on fibre replaced as collapsed in `thin-crowd.toml`, 14 s after the join, and an epoch of 43 s. The cause was not traced, and the clock is a suspect.
   All these real runs had 17 peers on five busy cores, a build with assertions, and `padding_width = 128`. Each said that the machine set the pace.
+- `thin-newcomers.toml` on real peers, played in the same way, had epochs of 19 s at most where 11 are usual, and no collapse.
+- In `scenarios/uneven/short-rounds.toml` a newcomer needs 60.9 s, which breaks promise 4. It needed 56.2 s while every claim was held to 1.25 times the pace, and 60.4 s in that build with no such limit.
 - In three seeds of `open-evening` the slowest newcomer took 92, 80 and 59 s, where it had taken 94, 63 and 57. That is three violations for two.
 - Where a few thin donors can bring the state within two minutes, the round still waits for that: 131 s with four on cable. To keep it going cost the download half as long again, and gained one epoch.
 - A crowd that fills all uplinks, and needs up to two minutes, holds the round for its first minute.
