@@ -111,7 +111,17 @@ fn was_too_slow_to_offer(run: &Run, peer: &Name, during_s: &Range<f64>) -> bool 
         matches!(&line.entry,
     Entry::Offered(offer) if line.t < during_s.end || offer.on_states.iter().any(|state| held.contains(state)))
     };
-    let from_s = during_s.start + if run.is_simulated() { BATCH_S } else { 0.0 };
+    // That of a slowed peer takes longer, until it has its speed again.
+    let speeds = || {
+        run.lines_of(peer, &(f64::MIN..f64::MAX)).filter_map(|line| match line.entry {
+            Entry::Disturbed { deed: Deed::Slow, samples_per_s, .. } => Some((line.t, samples_per_s?)),
+            _ => None,
+        })
+    };
+    let (before, after) =
+        (speeds().filter(|it| it.0 < during_s.start).last(), speeds().find(|it| it.0 >= during_s.start));
+    let slowed_s = before.zip(after).map(|(slow, usual)| (BATCH_S * usual.1 / slow.1).min(usual.0 - during_s.start));
+    let from_s = during_s.start + if run.is_simulated() { slowed_s.unwrap_or(0.0).max(BATCH_S) } else { 0.0 };
     was_throttled && !run.lines_of(peer, &(from_s..f64::MAX)).any(may_be_poisoned)
 }
 

@@ -17,9 +17,6 @@ use crate::types::time::Time;
 use crate::wire::message::Standing;
 use crate::wire::version::VERSION;
 
-/// A quorum that would follow has this long to. Until its last anchor is stale, others speak for its old round.
-const QUORUM_MAY_FOLLOW_FOR: Duration = FRESH_FOR.saturating_add(ANCHOR_DELAY);
-
 /// A peer's wait for a quorum that is behind it.
 #[derive(Clone, Copy)]
 pub(super) struct QuorumBehind {
@@ -35,8 +32,9 @@ pub(super) struct QuorumBehind {
 }
 
 impl QuorumBehind {
+    /// A quorum that would follow has until its last anchor is stale, since until then others speak for its old round.
     fn is_over(&self, now: Time) -> bool {
-        now - self.first_at >= if self.would_follow { QUORUM_MAY_FOLLOW_FOR } else { ASK_FOR }
+        now - self.first_at >= if self.would_follow { FRESH_FOR + ANCHOR_DELAY } else { ASK_FOR }
     }
 }
 
@@ -176,7 +174,7 @@ impl Peer {
             return false;
         }
         let (closed, now, voters) = (self.cx.anchors.newest().head.closed, self.cx.now, self.cx.anchors.voters());
-        let is_same = |it: &QuorumBehind| it.closed == closed && now - it.last_at < 2 * QUORUM_MAY_FOLLOW_FOR;
+        let is_same = |it: &QuorumBehind| it.closed == closed && now - it.last_at < 2 * (FRESH_FOR + ANCHOR_DELAY);
         let wait = self.desk.quorum_behind.filter(is_same).unwrap_or_else(|| {
             let asked = voters.list().iter().filter(|voter| !voters.are_few() && voter.peer != self.cx.me.id.key);
             asked.for_each(|voter| self.cx.witnesses.call(now, voter.peer));

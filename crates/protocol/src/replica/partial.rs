@@ -2,8 +2,6 @@
 //!
 //! What is stored is a part of one seal's state. After a start it is [carried](super::in_place) on by the updates since.
 
-use std::time::Duration;
-
 use super::fetch::{is_in_reach, longest_backlog};
 use super::{Replica, reach};
 use crate::runtime::context::Context;
@@ -11,10 +9,9 @@ use crate::transfer::Exchange;
 use crate::types::payload::Payload;
 use crate::types::seal::Seal;
 use crate::types::time::Time;
+use crate::types::timing::CATCH_UP_TIME;
 use crate::wire::action::{JobId, Work};
 
-/// A download is stored no oftener than this, so one that meets the minute costs no writing.
-const STORE_EVERY: Duration = Duration::from_secs(40);
 /// Nor before so much more of the state has come, or once no more than twice that is missing. That bounds the writing
 /// to under two states.
 const STORED_STEP: f64 = 0.15;
@@ -84,7 +81,8 @@ impl Replica {
         let share = exchange.share_of(target.state_root());
         let (at, stored_share) = self.partial.stored.get_or_insert((cx.now, share));
         let is_worth_it = (*stored_share + STORED_STEP..1.0 - 2.0 * STORED_STEP).contains(&share);
-        if is_worth_it && cx.since(*at) >= STORE_EVERY && self.carry.is_none() && has_room(cx) {
+        // A download that meets the minute is nearly whole by then, and so costs no writing.
+        if is_worth_it && cx.since(*at) >= CATCH_UP_TIME * 2 / 3 && self.carry.is_none() && has_room(cx) {
             self.partial = Partial { stored: Some((cx.now, share)), has_file: true, ..Partial::default() };
             cx.run(Work::StoreDownload(Some((target.clone(), exchange.arrived(target.state_root())))));
         }

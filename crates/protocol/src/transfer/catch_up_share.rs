@@ -30,9 +30,6 @@ pub(super) const SCARCE: u32 = SHARES.1;
 /// The claim of one that cannot be in time, and what all such get together. The round keeps at least half its pace.
 const UNHURRIED: u32 = 1;
 const UNHURRIED_SHARE: u32 = 500;
-/// A download shows its pace in this long, and that is remembered for a few epochs.
-const PACE_TRIAL: Duration = ms(5000);
-const PACE_MEMORY: Duration = ms(30_000);
 
 /// The thousandths of each donor's uplink to ask for, after so long and with this part of the state still `missing`, if
 /// the donors' uplinks together need `one_copy` for all of it.
@@ -74,7 +71,7 @@ pub(super) struct Pace {
     pub is_donors: bool,
 }
 
-/// The best pace of late. The round gives way at times even to an asker that is in no hurry, so that shows what it could have.
+/// The best pace of the last half of promise 4's time. The round gives way at times even to an asker that is in no hurry, so that shows what it could have.
 #[derive(Default)]
 pub(super) struct BestPace {
     /// When the first chunk came after a pause.
@@ -90,19 +87,19 @@ impl BestPace {
             *self = Self { began: now, best: VecDeque::new() };
         }
         while self.best.pop_back_if(|(_, earlier)| earlier.speed <= pace.speed).is_some() {}
-        while self.best.pop_front_if(|(at, _)| now - *at > PACE_MEMORY).is_some() {}
+        while self.best.pop_front_if(|(at, _)| now - *at > CATCH_UP_TIME / 2).is_some() {}
         self.best.push_back((now, pace));
     }
 
     /// That pace and the download's age, once it has had the time to show one.
     pub fn shown(&self, now: Time) -> Option<(Pace, Duration)> {
-        let has_shown = self.last_at(now)? - self.began >= PACE_TRIAL;
+        let has_shown = self.last_at(now)? - self.began >= 2 * SILENCE;
         has_shown.then(|| (self.best[0].1, now - self.began))
     }
 
     /// When the last chunk came, unless the download has ended or been cut off since.
     fn last_at(&self, now: Time) -> Option<Time> {
-        self.best.back().map(|&(at, _)| at).filter(|&at| now - at < PACE_MEMORY / 2)
+        self.best.back().map(|&(at, _)| at).filter(|&at| now - at < CATCH_UP_TIME / 4)
     }
 }
 

@@ -36,7 +36,7 @@ impl Lies {
     pub fn learn_from(&mut self, seal: &Seal) {
         let counted = || seal.update.iter().flat_map(|update| update.contributions());
         let mut claims = self.claims.iter().map(|(_, claim)| claim).filter(|claim| claim.epoch == seal.epoch);
-        if let Some(claim) = claims.find(|claim| !takes_others_rows(claim)) {
+        if let Some(claim) = claims.find(|claim| !takes_others_rows(claim) && !claims_all_weight(claim)) {
             let factor = if counted().any(|it| it == claim) { 2.0 } else { 0.6 };
             self.inflation = (self.inflation * factor).clamp(LEAST_INFLATION, 1e3);
         }
@@ -58,6 +58,11 @@ fn takes_others_rows(contribution: &Contribution) -> bool {
     contribution.epoch.0 % 4 == 1
 }
 
+/// Every other time that weight is the whole target's, whatever has passed so far.
+fn claims_all_weight(contribution: &Contribution) -> bool {
+    contribution.epoch.0 % 8 == 7
+}
+
 impl Attacker {
     /// What it says that one of its process's contributions is. It sticks to that.
     pub(super) fn claim_for(&mut self, charter: &Charter, real: &Contribution) -> Contribution {
@@ -77,7 +82,8 @@ impl Attacker {
             // The victim goes on from its last sealed sample.
             Some((next, usual)) if takes_others_rows(real) => (next, count.max(2 * usual)),
             _ if real.epoch.0 % 4 == 3 => {
-                return Contribution { weight: Some(Weight::from(Samples(count))), ..real.clone() };
+                let weight = if claims_all_weight(real) { charter.target } else { Samples(count) };
+                return Contribution { weight: Some(Weight::from(weight)), ..real.clone() };
             }
             _ => (samples.start, count),
         };
