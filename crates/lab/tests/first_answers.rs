@@ -293,3 +293,23 @@ fn peers_that_wait_for_a_quorum_sum_for_those_who_train_on_and_tell_nothing() {
         assert_eq!(known_issues::told(&played, "open").find(|told| told.0 > 70.0), None);
     }
 }
+
+/// With the one that trains on they are three voters of four, and wait five minutes for the fourth.
+#[test]
+fn so_do_peers_that_wait_for_an_absent_voter() {
+    let hidden = |name, count, spare| class(name, count, spare).replace(" }", ", reachable = false }");
+    let classes = [class("open", 2, 0), hidden("hidden", 1, 0), class("away", 1, 0), hidden("late", 0, 3)];
+    let events = "{ at_s = 60, do = 'kill', class = 'away', share = 1.0 },
+                  { at_s = 60, do = 'join', class = 'late', count = 3 },
+                  { at_s = 66, do = 'kill', class = 'open', share = 1.0, for_s = 5 }";
+    let waits = |played: &Played| {
+        played.lines.iter().any(|line| matches!(line.entry, Entry::Waiting { wait: Some(Wait::Voters) }))
+    };
+    let plays = Vec::from_iter(known_issues::plays(RUN, &classes, events, 200).filter(waits).take(3));
+    assert!(!plays.is_empty());
+    for played in plays {
+        let closed = played.report.closed_at_s.iter().filter(|at_s| (110.0..200.0).contains(*at_s)).count();
+        assert!(closed >= 4 && played.report.passed(), "{closed} epochs: {}", played.report);
+        assert_eq!(known_issues::told(&played, "open").find(|told| told.0 > 66.0), None);
+    }
+}

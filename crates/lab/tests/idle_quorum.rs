@@ -98,6 +98,29 @@ fn a_first_peer_that_does_not_train_follows_its_friend_after_a_sleep_a_restart_o
     }
 }
 
+/// The friend is in no round when they meet.
+#[test]
+#[should_panic(expected = "known issue LOST 2052")]
+fn so_it_does_if_that_friend_has_restarted() {
+    let text = "seed = 1
+        duration_s = 240
+        run = { target_samples = 30, padding_mb = 0.1, checkpoint_every = 4 }
+        class = [{ name = 'helper', count = 1, samples_per_s = 0.001, up_mbit = 50, latency_ms = 10 },
+                 { name = 'trainer', count = 1, samples_per_s = 30, up_mbit = 50, latency_ms = 10, reachable = false }]
+        event = [{ at_s = 60, do = 'sleep', class = 'helper', for_s = 60 },
+                 { at_s = 110, do = 'quit', class = 'trainer', for_s = 30 }]";
+    let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
+    let last_applied = |before_s: f64| {
+        played.lines.iter().rev().filter(|line| line.t < before_s).find_map(|line| match line.entry {
+            Entry::Applied { seal, .. } => Some(seal),
+            _ => None,
+        })
+    };
+    let (alone, last) = (last_applied(100.0).unwrap(), last_applied(f64::MAX).unwrap());
+    assert!(played.report.passed(), "{}", played.report);
+    assert!(History::of(&played.lines).descends(last, alone), "known issue LOST 2052");
+}
+
 #[test]
 fn an_idle_quorum_of_three_follows_the_trainers_from_whom_it_was_cut_off() {
     for (fault, for_s) in [(CUT, 20.0), (CUT, 30.0), (CUT, 300.0), (HELPERS_MUTE, 30.0), (TRAINERS_MUTE, 30.0)] {

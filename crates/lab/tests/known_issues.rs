@@ -409,7 +409,13 @@ fn a_steward_with_one_other_voter_and_many_strangers_goes_on_after_a_recovery() 
 #[test]
 #[should_panic(expected = "known issue LATE 1660")]
 fn strangers_keep_up_though_the_trusted_uplinks_are_thin() {
-    [294, 687].into_iter().for_each(|seed| play_known_case("LATE 1660", seed, "is at epoch"));
+    play_known_case("LATE 1660", 294, "is at epoch");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 1660")]
+fn so_they_do_in_another_storm() {
+    play_known_case("LATE 1660", 687, "is at epoch");
 }
 
 #[test]

@@ -215,6 +215,14 @@ fn friends_days(seed: u64, exit: &str, Days { server_reboots, have_met, timer, b
             .extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'reboot', class = 'server', for_s = 5 }}")));
     }
     let played = play_with_timer(seed, &peers, &events, 48 * hour_s, timer, bugs);
+    // The long hours must not hide a wait after the morning's.
+    for (peer, hours) in HOURS.iter().filter(|_| hour_s > HOUR_S) {
+        for ((from, _), (online_s, trained_s)) in
+            hours.iter().cycle().zip(stays_s(&played, peer).iter().rev().take(2 * hours.len()).rev())
+        {
+            assert!(*from < 14 || online_s - trained_s < 20.0, "{peer} waits {} s at {from}", online_s - trained_s);
+        }
+    }
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
     let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
     let saves = saves_since(&played, 42 * hour_s);

@@ -180,14 +180,13 @@ fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_o
     }
 }
 
-/// One seed in ten has that, so this plays until it finds one.
+/// One seed in ten had that.
 #[test]
-#[should_panic(expected = "known issue LATE 13")]
 fn no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks() {
-    for seed in 1..40 {
+    (1..40).into_par_iter().for_each(|seed| {
         let plays = replacements_among_thin_uplinks(seed, false);
-        assert!(plays.iter().flatten().all(|&t| t < 70.0), "known issue LATE 13: seed {seed}: {plays:?}");
-    }
+        assert!(plays.iter().flatten().all(|&t| t < 70.0), "seed {seed}: {plays:?}");
+    });
 }
 
 /// The three dialable uplinks need over a minute to give the five others an update.

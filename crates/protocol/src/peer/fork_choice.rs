@@ -4,8 +4,6 @@
 //! But a quorum loses nothing by a branch that has all of its updates and more. It follows that, unless its
 //! [guard](crate::runtime::witnesses) would refuse the state. Those who are on that branch give it time to.
 
-use std::time::Duration;
-
 use super::Peer;
 use crate::round::Round;
 use crate::runtime::witnesses::ASK_FOR;

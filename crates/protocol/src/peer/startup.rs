@@ -158,8 +158,9 @@ impl Peer {
 
     /// A sum tells its user nothing, so it need not wait for a quorum. Those who train on may have nobody else to dial.
     fn catch_up_in_private(&mut self, waits: Option<Wait>) {
-        let lacks_only_quorum =
-            matches!(waits, Some(Wait::Quorum { .. })) && self.clearance.has_joined && self.is_ready();
+        let lacks_only_quorum = matches!(waits, Some(Wait::Quorum { .. } | Wait::Voters { .. }))
+            && self.clearance.has_joined
+            && self.is_ready();
         if let Some(seal) = self.replica.position().filter(|_| lacks_only_quorum && !self.may_sum()) {
             self.cx.note(Note::CaughtUpInPrivate { seal: seal.hash() });
             self.has_caught_up_in_private = true;

@@ -41,7 +41,7 @@ pub(super) fn claim(after: Duration, missing: f64, one_copy: Duration) -> u32 {
     ((1000.0 * over_need * one_copy.div_duration_f64(allowed)) as u32).min(SCARCE)
 }
 
-/// Cuts a `claim` down to what its asker can use, whose download of so many `bytes` is of this `age` and has shown this `pace`.
+/// Gives a `claim` up if its download of so many `bytes`, which is of this `age` and has shown this `pace`, cannot be in time.
 ///
 /// A pace that donors set may double once other askers have the state and serve it too. So for its first minute such a
 /// download is allowed two. So is one that takes all of a scarce `supply`, since the promise counts from the last arrival.
@@ -50,10 +50,8 @@ pub(super) fn within_reach(claim: u32, bytes: u64, (pace, age): (Pace, Duration)
     let may_gain = pace.is_donors && age < CATCH_UP_TIME;
     if takes > 2 * CATCH_UP_TIME || !may_gain && takes > one_copy.max(CATCH_UP_TIME).mul_f64(OVER_NEED.0) {
         UNHURRIED
-    } else if pace.is_donors {
-        claim
     } else {
-        claim.min((1000.0 * OVER_NEED.0 * one_copy.div_duration_f64(takes)) as u32)
+        claim
     }
 }
 
@@ -189,8 +187,8 @@ mod tests {
     }
 
     #[test]
-    fn an_asker_claims_little_more_than_its_link_carries_and_is_in_no_hurry_if_that_cannot_meet_the_minute() {
-        assert_eq!([50, 25].map(|pace_mb| reached(pace_mb, false, 250, 10).next_multiple_of(5)), [250, 125]);
+    fn an_asker_is_in_no_hurry_if_its_own_link_cannot_meet_the_minute() {
+        assert_eq!([50, 25].map(|pace_mb| reached(pace_mb, false, 250, 10)), [SCARCE; 2]);
         assert_eq!([15, 5].map(|pace_mb| reached(pace_mb, false, 250, 10)), [UNHURRIED; 2]);
     }
 

@@ -404,6 +404,8 @@ impl Uplink {
                 (self.drained_at.max(cx.now) + takes.div_f64(UNQUEUED_SHARE)).min(cx.now + takes + self.window_time());
             if is_for_straggler(label)
                 && cx.is_heavy()
+                // The room is freed only for the sake of other receivers.
+                && self.flights.keys().any(|&other| other != to.id)
                 && (1..=WINDOW_TIME.as_micros() / PACED_CHUNKS).contains(&takes.as_micros())
             {
                 self.leaving.insert((self.drained_at, to.id, ticket.0));

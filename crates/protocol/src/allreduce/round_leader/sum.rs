@@ -85,7 +85,8 @@ impl Sum {
     }
 
     /// Takes the chunks from the owners that do not report one of these receipts' sums. The swarm may need every one.
-    /// Once two have lacked the same sum, those who should have sent it to them lose their chunks too.
+    /// Once two have lacked the same sum, those who should have sent it to them lose their chunks too. This peer is never
+    /// replaced as an owner, so its own lack needs no second witness.
     pub fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan, delivered: impl Iterator<Item = Hash>) {
         let mut accusers = BTreeMap::<Seat, BTreeSet<_>>::new();
         let delivered: Vec<Hash> = delivered.collect();
@@ -98,8 +99,9 @@ impl Sum {
             let lacking = self.reducer.lacking(cx, plan, filed.id, taken_for);
             let missed_by = self.missed_by.entry(filed.stamp).or_default();
             missed_by.extend(&lacking);
-            if let Some(layout) = self.reducer.layout().filter(|_| missed_by.len() > 1) {
-                let chunks = lacking.iter().flat_map(|&owner| layout.slice_of(owner));
+            if let Some(layout) = self.reducer.layout() {
+                let is_believed = |owner: &&Seat| missed_by.len() > 1 || plan.contact(**owner).id == cx.me.id;
+                let chunks = lacking.iter().filter(is_believed).flat_map(|&owner| layout.slice_of(owner));
                 self.withholders.entry(filed.proposer).or_default().extend(chunks.map(|it| filed.senders[it as usize]));
             }
             for owner in lacking {
