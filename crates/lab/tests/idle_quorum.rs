@@ -98,6 +98,21 @@ fn a_first_peer_that_does_not_train_follows_its_friend_after_a_sleep_a_restart_o
     }
 }
 
+#[test]
+fn a_friend_whose_uplink_has_slowed_waits_for_the_first_peer_that_follows_it() {
+    let text = "duration_s = 200
+        run = { target_samples = 21, padding_mb = 8, checkpoint_every = 5 }
+        class = [{ name = 'helper', count = 1, samples_per_s = 0.001, up_mbit = 1000, latency_ms = 2 },
+                 { name = 'trainer', count = 1, samples_per_s = 30, up_mbit = 1000, latency_ms = 2, reachable = false }]
+        event = [{ at_s = 20, do = 'sleep', class = 'helper', share = 1.0, for_s = 40 },
+                 { at_s = 59, do = 'throttle', class = 'trainer', up_mbit = 20, down_mbit = 1000, for_s = 1000 }]";
+    for seed in 1..=4 {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
+        let is_backed = |line: &Line| line.t > 170.0 && matches!(line.entry, Entry::ToldBacked { .. });
+        assert!(played.report.passed() && played.lines.iter().any(is_backed), "seed {seed}: {}", played.report);
+    }
+}
+
 /// The friend is in no round when they meet.
 #[test]
 #[should_panic(expected = "known issue LOST 2052")]
