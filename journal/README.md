@@ -120,6 +120,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [keepers](keepers.md) | how owners keep shards of the optimizer from round to round, and what their loss costs |
 | [Muon on every member](muon-on-every-member.md) | keepers that cannot be dialled, steps that begin early, and states that last a night |
 | [catching up on every uplink](catching-up-on-every-uplink.md) | a batch of machines, an early riser and returning friends, against what their links allow |
+| [sharing an uplink](sharing-an-uplink.md) | between the round and downloads that cannot meet the minute |
 | [fetching what is lacking](fetching-what-is-lacking.md) | going back through one's own journal, and downloads that outlast a restart |
 | [uneven swarms](uneven-swarms.md) | servers among homes, an exodus, a crowd and deaths: what each costs, and what was changed |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |

@@ -922,3 +922,17 @@ Each verdict is that of a model that did not write the change, by reading.
 | The references in `local_reference.py` and `outside/local_checks.py` | They demanded the blend of two cuts | The same tolerance, and the blend is a planted fault. A first cut that the seal left out is checked less |
 | `two_ranks_take_the_references_steps_together` | No | It looks after every batch, and each rank edits its model. Its filter of warnings is looser, and it counts the dropped batches instead |
 | The Rust tests of owners, and the lab's recomputation, hold an idle matrix | The arithmetic changed in version 3004 | One test plays the older arithmetic. The lab would misjudge an idle matrix in an older run |
+| `test_hooks_that_may_change_gradients…` became `test_gradient_hooks.py`, and `test_a_model_in_eval_mode…` expects a refusal | Yes: they demanded WRONG 2202 and 2201 | Stricter |
+| `test_figures_that_were_made_with_other_frozen_weights…`, and the garbage machine that spares the checks | The first was too weak. The second no longer reached its rule | Stricter, and the same |
+| Three tests of digests in `test_drawn_rows.py` play a run from before 3004 | No | **No, for one.** A wrong volunteer who came first got nobody else refused. New runs give that up, so that other rows never count, and docs/limits.md says so |
+| The unknown folder format is 10 | Yes: 9 exists | Yes |
+| Two snapshots in `old_disks.rs`, 55 s | Yes: it had been cut to 35 s | Stricter |
+| 300 s more in `old_disks.rs`, `copies.rs`, `resignations.rs`, `shared_invitations.rs`, `nights.rs`, `blackouts.rs`, `pins.rs`, `room.rs` and `pinned-reboots` | Yes: [LOST 2050](bugs/lost-2050-two-snapshots-of-four.md)'s wait is meant | Yes. Only plays with a bare quorum get it. `pinned-reboots` has not been played |
+| The five friends whose steward reboots have hours of 600 s, for 60 | The same. With 60 s they trained for 7.6% of their hours | It was not, since other waits then weighed a tenth. Each stay after the morning now has a bound of 20 s too |
+| Two tests in `amendments.rs` have a voter more online | The same | Nearly: in one, no voter stays away now |
+| `idle_quorum.rs` has five voters where trainers yield | No, but the play with three is kept, and demands the work | Stricter |
+| The checker on lost quorums, thin donors and blackouts, and the excuse `awaits_voters` | Yes: it passed stalls | Stricter. The new excuse works its cause out itself, and ends at 310 s |
+| Tests in `nights.rs`, `old_disks.rs`, `sole_server.rs` and `unanchored.rs` name HANG 2100, 2103 or 2104 | No. The checker changed, and not the product | **Nearly.** The mornings and the wiped server now allow a running swarm that saves nothing because voters quit, which they refused as HANG 4. To be mended |
+| The checker lets a peer sum after `caught_up_in_private` | Yes, for the new rule | **No.** It takes the peer's word for any known seal. It should demand the parent of the round. To be mended |
+| The fixed storms draw four more faults, and count excuses | Yes: those were never drawn | Stricter in most ways. But seed 687 may fail by LATE 1660, and storms that leave a trainer out are only counted |
+| Stored cases are not held to the new rule on trainers that never count | No | As before |

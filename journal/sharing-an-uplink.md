@@ -11,7 +11,7 @@ An asker goes by the best pace that its chunks have had over 3 s in the last 30,
 
 | at that pace the whole download takes | it claims |
 | --- | --- |
-| up to 75 s | what it needs, and at most 1.25 times that pace if its own link set it |
+| up to 75 s | what it needs |
 | up to 120 s, if donors set the pace and it is in its first minute, or if it takes all that they have | the same |
 | longer | only a part of half an uplink, which all such askers share. A weak donor that is uploading gives them none |
 
@@ -46,13 +46,16 @@ Simulated, seed 1, one run each. The cells have the longest epoch and the slowes
 - **The clock with AdamW,** whose updates are large, made the longest epoch 57 s, where it was 48 before and 40 without. It is used only where owners step.
 - Five donors and 200 stragglers were played once, for 310 s, by the row "half, and scarce donors are held for two minutes". 19 epochs closed where 28 would have, and the longest took 34 s. 176 were in step, and two owners were replaced as collapsed.
   That run took hints of up to 96 neighbours, whose gain was not measured apart.
+- **Holding a claim to 1.25 times the asker's pace** broke promise 4 in `scenarios/uneven/short-rounds.toml`. With one change switched off at a time, the slowest newcomer took 58.7 s without that limit, 60.9 s with it, and 59.6 s with none of this page's changes.
+  An asker cannot use more than its link carries anyway, so the limit is gone. The table above was measured with it.
+- **The clock for a lone straggler** made a friend who replays an evening stop saying why it was late. The room is now freed only while the donor has other receivers.
 
 ## What is left
 
 - On real peers the chosen rule still had one owner on fibre replaced as collapsed in `thin-crowd.toml`, 14 s after the join, and an epoch of 43 s. The cause was not traced, and the clock is a suspect.
   All these real runs had 17 peers on five busy cores, a build with assertions, and `padding_width = 128`. Each said that the machine set the pace.
 - `thin-newcomers.toml` on real peers, played in the same way, had epochs of 19 s at most where 11 are usual, and no collapse.
-- In `scenarios/uneven/short-rounds.toml` a newcomer needs 60.9 s, which breaks promise 4. It needed 56.2 s while every claim was held to 1.25 times the pace, and 60.4 s in that build with no such limit.
+- The real runs and the seeds of `open-evening` were played before the last two changes above.
 - In three seeds of `open-evening` the slowest newcomer took 92, 80 and 59 s, where it had taken 94, 63 and 57. That is three violations for two.
 - Where a few thin donors can bring the state within two minutes, the round still waits for that: 131 s with four on cable. To keep it going cost the download half as long again, and gained one epoch.
 - A crowd that fills all uplinks, and needs up to two minutes, holds the round for its first minute.

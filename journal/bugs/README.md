@@ -51,7 +51,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 1861](lost-1861-copy-from-a-forked-log.md) | a peer deleted its copy of a checkpoint that the other side of a forked log had saved | fixed |
 | [LOST 2050](lost-2050-two-snapshots-of-four.md) | two snapshots among four voters lose a saved checkpoint if a sound voter is 41 s late | fixed |
 | [LOST 2051](lost-2051-fork-is-forgotten.md) | a peer forgets that the log has forked, and deletes its copy of the other side's checkpoint | fixed |
-| [LOST 2052](lost-2052-idle-quorum-discards-work.md) | an idle first peer comes back, and all that its friend did meanwhile is discarded | fixed |
+| [LOST 2052](lost-2052-idle-quorum-discards-work.md) | an idle first peer comes back, and all that its friend did meanwhile is discarded | **narrowed** |
 | [LOST 2252](lost-2252-shard-deletes-other-shards.md) | `shard` deleted shards that it had not written | fixed |
 | [LOST 2257](lost-2257-export-replaces-a-saved-checkpoint.md) | `export` replaced a file's saved checkpoint with a state that lacked it | fixed |
 | [LOST 2259](lost-2259-backup-over-the-organisers-folder.md) | a backup that was put back over the organiser's folder lost a confirmed amendment unsaid | fixed |
@@ -202,7 +202,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 401](wrong-401-tried-wrapper-mixed-once.md) | a DDP wrapper that had been tried out still mixed one gradient | fixed |
 | [WRONG 402](wrong-402-evaluated-checkpoint-told-as-the-state.md) | a checkpoint that Lightning evaluated was told as the swarm's state | fixed |
 | [WRONG 450](wrong-450-faults-that-look-sound.md) | a faulty machine counts if it is alone, or its gradients are not far too large | **narrowed** |
-| [WRONG 451](wrong-451-own-data-looks-faulty.md) | a volunteer whose own data gives far larger gradients is left out | **open** |
+| [WRONG 451](wrong-451-own-data-looks-faulty.md) | a volunteer whose own data gives far larger gradients is left out | **narrowed** |
 | [WRONG 480](wrong-480-amend-takes-itself-back.md) | an `amend` that is run twice takes itself back | fixed |
 | [WRONG 481](wrong-481-failed-order-is-taken-for-delivered.md) | an order that failed before its delivery is taken for delivered | fixed |
 | [WRONG 484](wrong-484-rollback-raises-a-held-rate.md) | a rollback changes the rate at which a cool-down was called off | fixed |
@@ -410,7 +410,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 435](hang-435-peers-that-share-a-disk-wait.md) | peers that have filled one disk wait for each other | fixed |
 | [HANG 436](hang-436-update-takes-the-checkpoints-room.md) | an update takes the room of the checkpoint that is being written | fixed |
 | [HANG 483](hang-483-interrupted-init.md) | an interrupted `init` leaves a first peer without weights | fixed |
-| [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **open** |
+| [HANG 500](hang-500-easy-samples-outvote-a-quick-trainer.md) | a few easy samples of slow trainers outvote the only quick one | **narrowed** |
 | [HANG 510](hang-510-follower-pauses-a-holder.md) | `export --follow` pauses a holder whose older checkpoints fill the same disk | fixed |
 | [HANG 540](hang-540-init-with-random-weights.md) | an interrupted `init` of a job with random first weights cannot be finished | fixed |
 | [HANG 590](hang-590-quic-panic-aborts-the-peer.md) | a panic in the QUIC library aborts the whole process | fixed |
@@ -432,6 +432,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 2156](hang-2156-loader-in-bursts-closes-no-epoch.md) | a trainer whose batches came in bursts closed no epoch beside helpers | **narrowed** |
 | [HANG 2206](hang-2206-frameworks-miss-an-end-or-a-restore.md) | Lightning missed the run's end, and `Trainer` a restore | fixed |
 | [HANG 2264](hang-2264-stops-not-yet-worked-on.md) | other ways in which a run or `train` stops | **open** |
+| [HANG 2000](hang-2000-thin-downlinks-stop-the-round.md) | downloads over thin downlinks stop the round, and sound donors are taken for collapsed | **narrowed** |
+| [HANG 2002](hang-2002-one-thin-uncapped-peer.md) | one peer with no cap and a thin uplink gets all the summing | fixed |
+| [HANG 2265](hang-2265-leader-lacks-a-withheld-sum.md) | an owner that withheld its sum from the round's leader was never replaced | fixed |
 
 ## Other broken promises
 
@@ -553,3 +556,4 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 2107](check-2107-stalls-passed.md) | the checker passed runs that stall for good | fixed |
 | [CHECK 2108](check-2108-faults-never-drawn.md) | the fuzzer left out four kinds of fault, and passed trainers that never count | fixed |
 | [CHECK 2110](check-2110-real-faults-go-by-the-clock.md) | two real fault tests fail on a starved machine | **open** |
+| [CHECK 2001](check-2001-stalls-passed.md) | the checker allowed an epoch hours | fixed |

@@ -1,7 +1,8 @@
 # HANG 2000: downloads over thin downlinks stop the round, and sound donors are taken for collapsed
 
-**Fixed.** A download that cannot meet the minute leaves the round half of every uplink, and its delays are not held against its donors.
-One run of real peers on an overloaded machine still replaced one owner as collapsed, which [was not traced](../sharing-an-uplink.md#what-is-left).
+**Narrowed.** A download that cannot meet the minute leaves the round half of every uplink, and its delays are not held against its donors.
+One run of real peers on an overloaded machine still replaced one owner as collapsed, which [was not traced](../sharing-an-uplink.md#what-is-left). The round still waits for a crowd, or for a few thin donors, that can finish within two minutes.
+**No test reproduces it.**
 
 ## How it showed
 

@@ -16,7 +16,7 @@ After each burst its pace was far too high, so it cut once for each. Its last co
 
 In `last_top_up`, a trainer also answers for as large a share of what the epoch lacks as it has done of the rest. A lone trainer so keeps its last contribution until that reaches the target.
 
-The first fix asked for twice that share. A test of it, by a model, found that three such trainers then took 67 to 75 s for an epoch, against 52 before and 36 at an even pace. So it is no longer doubled.
+The first fix asked for twice that share. A test of it, by a model, found that three such trainers then took 67 to 75 s for an epoch, against 52 before and 36 at an even pace. So it is no longer doubled. Two more plays had 51, 77, 50 and 72 s, where the code before had 48 to 78.
 
 The root is the pace, which should be taken over longer than one burst. That has not been tried.
 

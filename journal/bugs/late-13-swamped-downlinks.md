@@ -102,6 +102,7 @@ The round's leader now tells the owners whose host has gone (`RoundLeader::relay
 ## What is left
 
 In its seed 17 a member had lost its seat 11 s after such a restart, and the new round fell apart. Held-up papers have been seen to draw a member back into the old round, which would explain it.
-The expected failure is `no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks`.
+`no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks` was its expected failure. Since the fix of [HANG 2000](hang-2000-thin-downlinks-stop-the-round.md) and the others of version 3004, none of its 39 seeds shows it.
+We did not trace why, so it may be chance. **No test reproduces it.**
 
 Saves on such links are often late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md). Three peers of six whose uplinks fall from 200 Mbit/s to 1 once fell apart too, and were not played again.

@@ -21,7 +21,7 @@ The checker has one new excuse, `awaits_voters`. It works the same condition out
 
 ## Cost
 
-Three restarted voters of four, four of six or five of eight answer and save five minutes after they meet, where it was 40 s after their start. Peers that have started do not train meanwhile.
+Three restarted voters of four, four of six or five of eight answer and save five minutes after they meet, where it was 40 s after their start. Peers that have started do not train meanwhile, but they sum for those who train on. At first they did not, and a test of this fix by a model saw 3 epochs where 32 were usual.
 That includes each morning of a club whose pinned steward has rebooted, until the last of its three other voters comes. Five of six, and three of four beside a pinned steward that has stayed on, wait no longer than before.
 
 ## Tests

@@ -1,6 +1,8 @@
 # LOST 2052: an idle first peer comes back, and all that its friend did meanwhile is discarded
 
-**Fixed.** Four voters or more that have stayed in touch still refuse such work, [as they must](#what-is-left).
+**Narrowed.** The work is kept if the friend has stayed on. It is [still discarded](#what-is-left) if the friend has restarted meanwhile. Nothing saved is lost.
+
+**What a user can do.** Let the first peer train too, or keep it on for as long as the others are.
 
 ## How it showed
 
@@ -20,6 +22,9 @@ The first peer is a quorum, and anchored its old state before the friend had dia
 To wait 20 s for the last roster after a start or a waking was not built. It would miss a friend who is later than that, and a cut.
 The first version gave every quorum the 28 s. Five tests of `idle_quorum.rs` then took over 50 s to come together, since their voters would never have followed.
 
+A test of this fix, by a model, found that the first peer could then chase the friend for good, if the friend's uplink had slowed, and exit after five minutes. It took its own link for the slow one, and seals do not wait for such a peer.
+With fewer than four voters and no quorum, they now wait for a voter whichever link is too thin.
+
 ## Cost
 
 With fewer than four voters, any member but a stranger can bring in a forged branch while the quorum is in touch. Before, it had to wait until the anchors stopped for 24 s.
@@ -27,9 +32,15 @@ With more, the time after a blackout in which it can lasts until the first updat
 
 ## What is left
 
+The same test found two cases on real peers, for which no fix has been tried:
+
+- **The friend has restarted** before they meet. Its 91 updates became 23, in 4 plays of 4. Only a lively round is followed, and only one who is in such a round waits. Holding the state should be enough, on both sides.
+- **The first peer closed one more epoch** with the friend's contribution, and the friend closed the same without hearing of that. The states are equal, but `is_further_work` knows an update by its branch. That was 15 of 45 cuts with epochs of 0.6 s, and none of 6 with epochs of 6 s.
+
 Four voters or more that stay in touch take no state without two witnesses. They cannot tell the work of trainers who were cut off from one member's forgery, so that work is given up though they have closed nothing.
 So is the work of those who meet any quorum only after it has closed an epoch of its own.
 
 ## Tests
 
-The first three of `crates/lab/tests/idle_quorum.rs`, for one, three and five voters that sleep, restart or are cut off.
+Three tests in `crates/lab/tests/idle_quorum.rs`, for one, three and five voters that sleep, restart or are cut off, and `a_friend_whose_uplink_has_slowed_waits_for_the_first_peer_that_follows_it`.
+`so_it_does_if_that_friend_has_restarted` is an expected failure.
