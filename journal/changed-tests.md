@@ -928,7 +928,7 @@ Each verdict is that of a model that did not write the change, by reading.
 | The unknown folder format is 10 | Yes: 9 exists | Yes |
 | Two snapshots in `old_disks.rs`, 55 s | Yes: it had been cut to 35 s | Stricter |
 | 300 s more in `old_disks.rs`, `copies.rs`, `resignations.rs`, `shared_invitations.rs`, `nights.rs`, `blackouts.rs`, `pins.rs`, `room.rs` and `pinned-reboots` | Yes: [LOST 2050](bugs/lost-2050-two-snapshots-of-four.md)'s wait is meant | Yes. Only plays with a bare quorum get it. `pinned-reboots` has not been played |
-| The five friends whose steward reboots have hours of 600 s, for 60 | The same. With 60 s they trained for 7.6% of their hours | It was not, since other waits then weighed a tenth. Each stay after the morning now has a bound of 20 s too |
+| The five friends whose steward reboots have hours of 600 s, for 60 | The same. With 60 s they trained for 7.6% of their hours | It was not, since other waits then weighed a tenth. Each stay from the afternoon on now has a bound too: 320 s for the one that makes the quorum, and else 20 s |
 | Two tests in `amendments.rs` have a voter more online | The same | Nearly: in one, no voter stays away now |
 | `idle_quorum.rs` has five voters where trainers yield | No, but the play with three is kept, and demands the work | Stricter |
 | The checker on lost quorums, thin donors and blackouts, and the excuse `awaits_voters` | Yes: it passed stalls | Stricter. The new excuse works its cause out itself, and ends at 310 s |

@@ -215,12 +215,13 @@ fn friends_days(seed: u64, exit: &str, Days { server_reboots, have_met, timer, b
             .extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'reboot', class = 'server', for_s = 5 }}")));
     }
     let played = play_with_timer(seed, &peers, &events, 48 * hour_s, timer, bugs);
-    // The long hours must not hide a wait after the morning's.
+    // The long hours must hide no later wait. The quorum meets when Cleo comes, and its five minutes begin.
     for (peer, hours) in HOURS.iter().filter(|_| hour_s > HOUR_S) {
         for ((from, _), (online_s, trained_s)) in
             hours.iter().cycle().zip(stays_s(&played, peer).iter().rev().take(2 * hours.len()).rev())
         {
-            assert!(*from < 14 || online_s - trained_s < 20.0, "{peer} waits {} s at {from}", online_s - trained_s);
+            let most_s = if *peer == "cleo" { 320.0 } else { 20.0 };
+            assert!(*from < 14 || online_s - trained_s < most_s, "{peer} waits {} s at {from}", online_s - trained_s);
         }
     }
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
