@@ -309,6 +309,7 @@ fn a_longer_branch_that_lacks_the_saved_checkpoint_in_a_file_replaces_it_only_by
     drop((trainer, helpers));
     let first = run.start("first", "");
     let _others = ["ada", "ben"].map(|name| run.start(name, &format!("--peer {}", first.place)));
+    crate::run::wait_for_absent_voters();
     let trainer = Training::start(&run, "cleo", &run.invite("cleo", &first));
     trainer.until(|seal| seal.closed == steps + 2);
     run.wait_until_saved("ada", steps + 2);

@@ -159,3 +159,8 @@ impl Run {
         steps
     }
 }
+
+/// Three restarted voters of four give the fourth five minutes.
+pub fn wait_for_absent_voters() {
+    std::thread::sleep(std::time::Duration::from_secs(300));
+}

@@ -97,6 +97,7 @@ fn a_stored_run_that_was_stopped_in_good_order_goes_on() {
 #[test]
 fn a_stored_run_with_an_open_lock_decides_the_locked_handover_and_goes_on() {
     let resumed = Resumed::start("5a969e5/locked", ["first", "ada", "ben"], 4);
+    crate::run::wait_for_absent_voters();
     resumed.train(5);
     // The fourth voter never comes back, so only the lock can have seated it.
     let handovers = read_votes(&resumed.run.path("ben")).unwrap().1;
@@ -176,5 +177,7 @@ fn a_stored_run_of_version_3003_goes_on_after_its_upgrade_and_takes_a_new_order(
 
 #[test]
 fn a_stored_run_whose_steward_is_pinned_goes_on() {
-    Resumed::start("ed69aff3/pinned", ["first", "ada", "ben"], 4).train(5);
+    let resumed = Resumed::start("ed69aff3/pinned", ["first", "ada", "ben"], 4);
+    crate::run::wait_for_absent_voters();
+    resumed.train(5);
 }
