@@ -118,8 +118,7 @@ fn was_too_slow_to_offer(run: &Run, peer: &Name, during_s: &Range<f64>) -> bool 
             _ => None,
         })
     };
-    let (before, after) =
-        (speeds().filter(|it| it.0 < during_s.start).last(), speeds().find(|it| it.0 >= during_s.start));
+    let (before, after) = (speeds().rfind(|it| it.0 < during_s.start), speeds().find(|it| it.0 >= during_s.start));
     let slowed_s = before.zip(after).map(|(slow, usual)| (BATCH_S * usual.1 / slow.1).min(usual.0 - during_s.start));
     let from_s = during_s.start + if run.is_simulated() { slowed_s.unwrap_or(0.0).max(BATCH_S) } else { 0.0 };
     was_throttled && !run.lines_of(peer, &(from_s..f64::MAX)).any(may_be_poisoned)
