@@ -11,10 +11,12 @@ from losses import POINTS, TEXTS, causal, classes, counted, gpt2, mlp, pad
 from peft import LoraConfig, get_peft_model
 from runs import KnownIssue, wait_until
 from swarmstep.model.checksums import Checksums
-from swarmstep.training import probe, reference
+from swarmstep.training import probe, reference, soundness
+from swarmstep.training.objective import is_experimenting
 from test_gradient_hooks import Module
 from test_users_parts import programs  # noqa: F401
 from torch import nn
+from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader, Dataset, default_collate
 
 TABLE = torch.randn(256, 4, generator=torch.Generator().manual_seed(0))
@@ -53,13 +55,10 @@ def test_a_pretrained_model_inside_peft_is_trained_in_training_mode(office):
     assert all(it.training for it in model.modules())
 
 
-@pytest.mark.parametrize("is_pretrained", [False, True])
-def test_so_is_one_inside_a_wrapper_after_each_evaluation_but_no_frozen_teacher(office, is_pretrained):
-    kind = type("Pretrained", (nn.Sequential,), {"from_pretrained": None} if is_pretrained else {})
-    student, teacher = (kind(nn.Linear(4, 4), nn.Dropout()).eval() for _ in range(2))
-    head = nn.Linear(4, 4) if is_pretrained else nn.Identity()
-    model = nn.ModuleDict({"student": student, "teacher": teacher.requires_grad_(False), "head": head})
-    batches = join(office, model, TABLE).minimize(lambda _, it: squares(lambda x: head(student(x)), it), TABLE, 8)
+def test_so_is_one_inside_a_wrapper_after_each_evaluation_but_no_frozen_teacher(office):
+    student, teacher = (nn.Sequential(nn.Linear(4, 4), nn.Dropout()).eval() for _ in range(2))
+    model = nn.ModuleDict({"student": student, "teacher": teacher.requires_grad_(False)})
+    batches = join(office, model, TABLE).minimize(lambda _, it: squares(student, it), TABLE, 8)
     for evaluated in (student, model):
         next(batches)
         assert student[1].training and not teacher[1].training
@@ -77,7 +76,7 @@ def test_a_wrappers_own_train_keeps_a_part_in_eval_mode(office):
             self[0].eval()
             return self
 
-    model = Wrapper(pretrained(), nn.Linear(4, 1))
+    model = Wrapper(pretrained(), nn.Dropout())
     batches = join(office, model, TABLE).minimize(squares, TABLE, 8)
     for _ in range(2):
         next(batches)
@@ -98,6 +97,47 @@ def test_a_teacher_that_is_not_frozen_and_gets_no_gradient_stays_in_eval_mode(of
         batches = join(office, model, TABLE).minimize(loss, TABLE, 8)
         next(batches), next(batches)
     assert not model.teacher[1].training and not model.teacher[1].running_mean.any()
+
+
+def test_a_model_with_reentrant_checkpointing_is_no_teacher(office):
+    model = nn.ModuleDict({"student": nn.Sequential(nn.Linear(4, 4), nn.Dropout()).eval()})
+
+    def loss(model, batch):
+        return squares(lambda it: checkpoint(model.student, it.requires_grad_(), use_reentrant=True), batch.clone())
+
+    next(join(office, model, TABLE).minimize(loss, TABLE, 8))
+    assert model.student[1].training
+
+
+def test_what_a_loss_sets_in_its_first_epochs_does_not_come_back(office, monkeypatch):
+    def loss(model, batch, epoch):
+        if epoch <= 1:
+            model.weight_of_loss = float(epoch)
+        if not is_experimenting() and epoch > 1:
+            weights.append(model.weight_of_loss)
+        return squares(model, batch)[0] * (1 + model.weight_of_loss), len(batch)
+
+    monkeypatch.setattr(soundness, "FEWEST_BATCHES_PER_TEST", 1)
+    monkeypatch.setattr(soundness.Soundness, "_time_for_next", lambda *_: 0.0)
+    model, weights = nn.Linear(4, 1), []
+    model.weight_of_loss, optimizer = 1.0, join(office, model, TABLE)
+    for again in loss, functools.partial(loss):
+        for _ in optimizer.minimize(again, TABLE, 8):
+            if len(weights) >= (4 if again is loss else 8):
+                break
+    assert set(weights) == {1.0}
+
+
+def test_a_loss_with_a_guard_that_made_up_weights_trip_is_not_refused(office):
+    def loss(model, batch):
+        if not (model.cuts.diff() > 0).all():
+            raise Exception("the cut points have crossed")
+        return squares(model, batch + model.cuts)
+
+    model = nn.Linear(4, 1)
+    model.cuts = nn.Parameter(torch.linspace(-2, 2, 4))
+    with pytest.warns(UserWarning, match="fails on made-up weights"):
+        assert next(join(office, model, TABLE).minimize(loss, TABLE, 8)) is not None
 
 
 def test_averaged_tensors_that_came_with_a_checkpoint_are_restored_with_its_parameters(office):

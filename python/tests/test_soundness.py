@@ -1,6 +1,7 @@
 """A gradient that is proved counts whatever its size, and a machine that computes wrongly leaves itself out."""
 
 import itertools
+import warnings
 from contextlib import nullcontext
 
 import numpy as np
@@ -164,6 +165,15 @@ def test_a_small_fault_is_left_out_before_the_machines_next_test(office, tested_
     assert machine.step() == (True, True)
     if machine.step(backward=0.5)[0]:
         raise KnownIssue("it counts until then")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 2266")
+def test_a_loop_that_ramps_a_reversal_is_not_taken_for_a_faulty_machine(office, tested_before_each_batch):
+    machine = alone(office)
+    with warnings.catch_warnings():
+        warnings.simplefilter("ignore")
+        if not all(machine.step(backward=1.05**step)[0] for step in range(20)):
+            raise KnownIssue
 
 
 class WrongProducts(TorchDispatchMode):

@@ -146,7 +146,7 @@ class Agreement:
 def _described(probe: Probe, examples: Examples, size: int, count_factor: float, state: list[Slot]) -> str | None:
     try:
         described = reference.describe_trainers(probe, examples, size, count_factor, state)
-    except (LossError, ValueError, RuntimeError) as error:
+    except Exception as error:
         # The function has passed on the run's own weights, so this is no cause to refuse it.
         warnings.warn(
             f"others' losses cannot be compared with this one, as it fails on made-up weights: {error}", stacklevel=2

@@ -82,6 +82,17 @@ class Objective:
         self._batches_at_scale = 0
         self.is_count_guessed = False
 
+    @contextmanager
+    def schedule_kept(self) -> Iterator[None]:
+        """Puts back the numbers that a loss sets in its model while it is told of another epoch, but for the modes."""
+        layers = [] if self._takes_epoch is False else [vars(it) for it in self.model.modules()]
+        before = [{key: it for key, it in own.items() if isinstance(it, int | float | str)} for own in layers]
+        try:
+            yield
+        finally:
+            for own, values in zip(layers, before, strict=True):
+                own.update({key: it for key, it in values.items() if key not in ("training", "p")})
+
     def forward(self, batch: Any) -> Mean | None:
         """`None` if the batch is left out."""
         self.clear()
@@ -94,9 +105,7 @@ class Objective:
         return None if result is None else _checked(result)
 
     def _call(self, batch: Any) -> object:
-        return self._modes.in_training(lambda: self._call_as_it_is(batch))
-
-    def _call_as_it_is(self, batch: Any) -> object:
+        self._modes.set_for_training()
         # An evaluation inside the same autocast region would have left casts that no gradient flows through.
         torch.clear_autocast_cache()
         with torch.enable_grad():

@@ -97,7 +97,7 @@ class MadeUpWeights:
     """For the tensors that may move, and `also` those."""
 
     def __init__(self, probe: Probe, examples: Examples, size: int, also: Sequence[Slot] = ()) -> None:
-        with at_epoch(0):
+        with at_epoch(0), probe.objective.schedule_kept():
             moved = [it for _ in range(BATCHES) for it in probe.find_moved(examples.pick(size))]
         slots, named = list(enumerate(_slots(probe.objective.model))), {id(it.tensor) for it in (*moved, *also)}
         self.weights = [(at, *_spread_of(it.tensor)) for at, it in slots if id(it.tensor) in named or _may_move(it)]
@@ -389,7 +389,7 @@ def _made_up(
         with_gradient = {id(slots[at].tensor) for at in trained}
         for parameter, _ in flags:
             parameter.requires_grad_(id(parameter) in with_gradient)
-        with in_mode(model.modules(), True), at_rest(model), at_epoch(0):
+        with in_mode(model.modules(), True), at_rest(model), at_epoch(0), probe.objective.schedule_kept():
             yield probe.anew()
     finally:
         for parameter, flag in flags:

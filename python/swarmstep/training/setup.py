@@ -51,7 +51,7 @@ def measure(probe: Probe, examples: Examples, size: int) -> Setup:
                 probe.value(examples.pick(size), new_seed())
             return _settings(model)
 
-    with ExitStack() as stack:
+    with probe.objective.schedule_kept(), ExitStack() as stack:
         if first != present and after_a_call(first) == after_a_call(present):
             stack.enter_context(_layers_kept(model))
             _set(first)

@@ -152,7 +152,8 @@ class Soundness:
         if self.has_found_fault and not was_faulty:
             warnings.warn(
                 "this machine computes wrongly: it has given another answer to a question whose answer is known. Its "
-                "batches are left out until it gives the right one. Check its card for heat or overclocking",
+                "batches are left out until it gives the right one. Check its card for heat or overclocking. If the "
+                "loop itself scales the gradient, as by a reversal's ramp, take that from the loss function's `epoch`",
                 stacklevel=2,
             )
 
