@@ -177,4 +177,5 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [a-strangers-review](a-strangers-review.md) | following the promises into the code |
 | [unreleased-work](unreleased-work.md) | why CI failed after 31daad28, and what was taken from that work |
 | [training-and-history](training-and-history.md) | what the work after c82c81d5 reached, and what it missed |
+| [worst-bugs-after-0.2](worst-bugs-after-0.2.md) | what new tests found, what the fixes broke, and what was not tried |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

@@ -936,3 +936,15 @@ Each verdict is that of a model that did not write the change, by reading.
 | The checker lets a peer sum after `caught_up_in_private` | Yes, for the new rule | **No.** It takes the peer's word for any known seal. It should demand the parent of the round. To be mended |
 | The fixed storms draw four more faults, and count excuses | Yes: those were never drawn | Stricter in most ways. But seed 687 may fail by LATE 1660, and storms that leave a trainer out are only counted |
 | Stored cases are not held to the new rule on trainers that never count | No | As before |
+| `was_too_slow_to_offer` gives a slowed peer's batch its time (`faults/rounds.rs`) | Yes: it took a clean batch that had begun earlier for a poisoned one | Yes, but that a peer both slowed and throttled is excused until its speed returns |
+| The inflating attacker claims the whole target's weight in one epoch of eight | Partly: its harm hung on the luck of one seed, which version 3004 changed | **Nearly.** An open run meets one blunt claim more, and half as many sly claims of weight. The old attacker should be played too, on several seeds |
+| `no_live_owner_is_replaced…` is a plain test, and seed 687 has a test of its own | Yes: no seed fails now, and 687 was never reached | Stricter |
+
+Nobody else has checked these:
+
+| change | why |
+| --- | --- |
+| Two tests of stored runs and one of `export` sleep for 300 s before they train | Three restarted voters of four wait that long |
+| `storm-counts.txt` was written again | It was from before that wait. `awaits_voters` is new, with 9 storms of 950. `copy_just_lost` went from 0 to 1, `no_quorum` and `voters_cannot_write` rose by 2, and `cannot_mark` and `votes_lost` by 1. Those were not traced. No count of forks or of lost work rose |
+| `test_it_begins_anew_when_the_organiser_amends…` demands its refusal of a newcomer | It demanded LATE 2401 |
+| The test of WRONG 2356 is an expected failure, and that of WRONG 2352 lost its case of a backbone beside a head | Both were new with fixes that were undone, since those trained sound programs wrongly |

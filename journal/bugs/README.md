@@ -279,6 +279,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 2356](wrong-2356-scheduled-terms-never-compared.md) | a term with a schedule is never compared with the run's | **open** |
 | [WRONG 2357](wrong-2357-restore-loads-an-old-state.md) | after Ctrl-C, `restore()` loaded an old state | fixed |
 | [WRONG 2358](wrong-2358-module-never-gets-epoch.md) | a loss that is an `nn.Module` never got `epoch` | fixed |
+| [WRONG 2267](wrong-2267-checks-set-a-schedule-back.md) | the checks set a schedule back to epoch 0 | fixed |
 
 ## Security holes
 
@@ -534,6 +535,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 2401](late-2401-phases-ended-every-trainer.md) | a program with two phases ended every trainer at the switch | fixed |
 | [LATE 2405](late-2405-newcomer-in-an-unannounced-phase.md) | a newcomer is refused in a phase that no trainer has told the run of | a limit |
 | [LATE 2111](late-2111-the-same-trainer-is-always-late.md) | the same trainer can miss every epoch | **open** |
+| [LATE 2266](late-2266-a-ramp-looks-like-a-fault.md) | a loop that ramps its gradient's scale is taken for a faulty machine | **open** |
 
 ## The checks themselves
 

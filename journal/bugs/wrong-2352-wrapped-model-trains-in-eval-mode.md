@@ -12,10 +12,15 @@ A new wrapper is in training mode whatever it holds, and only the outermost modu
 
 ## Fix
 
-A part counts as a model if it has all the trained parameters, or has some and a `from_pretrained`. Each such model in `eval()` is put in training mode before a batch. A part that is wholly frozen keeps its mode, as it may be a teacher. A warning was not chosen, as the usual LoRA program would still be wrong.
+A part counts as a model if it has all the trained parameters. If one is in `eval()`, the outermost `train()` is called before a batch, so a wrapper's own `train()` can still hold it (`training/modes.py`).
+A part with less keeps its mode, as it does in a plain loop that never calls `train()`. It may be a teacher.
 
-The first fix overruled a wrapper whose own `train()` keeps a part in `eval()`, and gave dropout to a teacher that nobody had frozen. A test of it, by a model, found both.
-Now only the outermost `train()` is called, and a part that the first loss gives no gradient goes back to `eval()` (`training/modes.py`).
+## What failed
+
+Tests of each fix, by models, undid two guesses about such a part:
+
+- We took any with a `from_pretrained` and trained parameters for a model. That gave dropout to a teacher that nobody had frozen, and overruled a wrapper's own `train()`.
+- We then looked for its parameters in the first loss's graph. Reentrant checkpointing hides them, a compiled loss shows them all, and a tower that few rows use was judged by chance.
 
 ## Cost
 
@@ -23,4 +28,4 @@ A program that means to train such a part in `eval()` must set that in its loss 
 
 ## Test
 
-In `python/tests/test_odd_programs.py`: `test_a_pretrained_model_inside_peft_is_trained_in_training_mode`, and the next three.
+In `python/tests/test_odd_programs.py`: `test_a_pretrained_model_inside_peft_is_trained_in_training_mode`, and the next four.
