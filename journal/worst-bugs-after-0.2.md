@@ -33,6 +33,8 @@ Each time the mend was to guess less.
 - Seals that wait for one of few voters, and sums during the wait for absent voters. Their finders' scripts were played again.
 - The last form of `training/modes.py`, and `Objective.schedule_kept`.
 
+400 new storms lost nothing saved, beyond the stated limits. Six failed: [LATE 2268](bugs/late-2268-two-new-storms-miss-the-minute.md) has them.
+
 ## What was not run
 
 - Nothing ran on a cluster or a graphics card. The changes to training have met only the stand-in for a card.

@@ -536,6 +536,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 2405](late-2405-newcomer-in-an-unannounced-phase.md) | a newcomer is refused in a phase that no trainer has told the run of | a limit |
 | [LATE 2111](late-2111-the-same-trainer-is-always-late.md) | the same trainer can miss every epoch | **open** |
 | [LATE 2266](late-2266-a-ramp-looks-like-a-fault.md) | a loop that ramps its gradient's scale is taken for a faulty machine | **open** |
+| [LATE 2268](late-2268-two-new-storms-miss-the-minute.md) | two new storms miss the minute | **open** |
 
 ## The checks themselves
 

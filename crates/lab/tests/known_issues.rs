@@ -429,3 +429,15 @@ fn a_run_of_version_3000_resumes_though_a_later_halt_was_taken_back() {
 fn every_trainer_that_has_the_time_counts_now_and_then() {
     [118, 322, 410].into_iter().for_each(|seed| play_known_case("LATE 2111", seed, "left out"));
 }
+
+#[test]
+#[should_panic(expected = "known issue LATE 2268")]
+fn a_peer_behind_a_router_keeps_up_beside_a_thin_server_and_a_garbling_stranger() {
+    play_known_case("LATE 2268", 93_000_014, "is at epoch");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 2268")]
+fn a_peer_that_has_started_in_a_storm_is_seated_within_a_minute() {
+    play_known_case("LATE 2268", 93_000_116, "waits for seat");
+}
