@@ -30,7 +30,7 @@ Each time the mend was to guess less.
 ## What no independent test has tried
 
 - The sharing of uplinks, the sparing of capped peers, and the leader's own lack (HANG 2000, 2002 and 2265).
-- Seals that wait for one of few voters, and sums during the wait for absent voters. Their finders' scripts were played again.
+- Seals that wait for a sole voter, and sums during the wait for absent voters. Their finders' scripts were played again.
 - The last form of `training/modes.py`, and `Objective.schedule_kept`.
 
 400 new storms lost nothing saved, beyond the stated limits. Six failed: [LATE 2268](bugs/late-2268-two-new-storms-miss-the-minute.md) has them.

@@ -23,7 +23,8 @@ To wait 20 s for the last roster after a start or a waking was not built. It wou
 The first version gave every quorum the 28 s. Five tests of `idle_quorum.rs` then took over 50 s to come together, since their voters would never have followed.
 
 A test of this fix, by a model, found that the first peer could then chase the friend for good, if the friend's uplink had slowed, and exit after five minutes. It took its own link for the slow one, and seals do not wait for such a peer.
-With fewer than four voters and no quorum, they now wait for a voter whichever link is too thin.
+They now wait for a sole voter whose anchors have stopped, whichever link is too thin.
+To do so for each of three voters broke `a_peer_that_stays_slow_holds_the_others_up_only_once`. So three that follow a branch may still chase it, which nobody has played.
 
 ## Cost
 

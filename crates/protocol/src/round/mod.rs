@@ -406,9 +406,10 @@ impl Round {
         self.pass_over_idle_leader(cx, status.uplink, keeper.slowness());
         self.cast(cx);
         let lag = status.behind_for.map(|_| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
-        // Nothing is saved without one of so few voters, so seals wait for it whichever link is too thin.
+        // Nothing is saved without the only voter, so seals wait for it whichever link is too thin.
         let voters = cx.anchors.voters();
-        let is_needed = || voters.are_few() && voters.get(&cx.me.id.key).is_some() && cx.anchors.age(cx.now).is_none();
+        let is_needed =
+            || voters.list().len() == 1 && voters.get(&cx.me.id.key).is_some() && cx.anchors.age(cx.now).is_none();
         let lag = lag.map(|lag| if lag == Lag::Slow && is_needed() { Lag::Starved } else { lag });
         self.was_starved |= lag == Some(Lag::Starved) && self.plan.has_few_servers();
         let lag = lag.filter(|_| status.is_straggling(cx, self.seat.is_some(), self.was_starved));
