@@ -948,3 +948,4 @@ Nobody else has checked these:
 | `storm-counts.txt` was written again | It was from before that wait. `awaits_voters` is new, with 9 storms of 950. `copy_just_lost` went from 0 to 1, `no_quorum` and `voters_cannot_write` rose by 2, and `cannot_mark` and `votes_lost` by 1. Those were not traced. No count of forks or of lost work rose |
 | `test_it_begins_anew_when_the_organiser_amends…` demands its refusal of a newcomer | It demanded LATE 2401 |
 | The test of WRONG 2356 is an expected failure, and that of WRONG 2352 lost its case of a backbone beside a head | Both were new with fixes that were undone, since those trained sound programs wrongly |
+| The AdamW of `test_optimizer.py` has an `eps` of 1e-4, for 1e-6, and the same tolerance | It failed once, by 3e-5 in one value. A run draws other rows each time, and AdamW magnifies the rounding of a gradient near `eps`. In plain PyTorch, two ways of batching one step differed by over the tolerance in 3 of 2,880 draws, and in none with the new `eps` |
